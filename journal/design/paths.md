@@ -63,9 +63,15 @@ Switching off `named-peers` or `surveys` changed nothing that 16 seeds can show.
 
 **Each part by itself.** Without surveys, the link at 2 and at 10 kbit/s keeps closing. Without turns, 2 kbit/s fails on every seed. With pulses, a stall of 5 s closes a link at 100 kbit/s. Without a path's cost, the fast line still takes over, at a p99 of 0.6 s against 0.3.
 
+## A line between two switches, again
+
+**The tree hopped.** A link costs about 25 hops at 500 kbit/s once it is surveyed, and none before. Each node tries each far phone once, so for 80 s every new link across seemed a way round the line. The line carried 280 kbit/s for 180 of messages, and on a starved machine 2 runs of 5 refused over 5% of status. While a line reports its room, an unnamed link that may be far now costs 64 hops until it is measured. The line then carried 190 kbit/s (2 runs), and the simulated one had duplicates on 0 seeds of 12, for 4 of 6.
+
+**Many names.** If every node named all eight beyond the line, 49 links crossed and 11 carried every message, since no slot was left for a near link. A node that names three or more now only tries each, once in ten minutes: 1 to 4 links cross, on 8 seeds. To count only names that are known to be far changed nothing, since a node with no near link cannot tell. With two names each, about 24 links still cross, and one carries the messages.
+
 ## What a liar can do
 
-By delaying its answers, a neighbour can make its link seem narrow. Only the radio then closes it, it is not blamed for pulls that it leaves unserved, and it can hold a pull of status for 8 s more. Its subtree gets a heartbeat every 8 s. A fresh SOS waits no longer for it, but [status can be refused](thin-lines.md#what-a-liar-can-do). This is by reading: no hostile node of the simulator does it yet.
+By delaying its answers, a neighbour can make its link seem narrow. Only the radio then closes it, it is not blamed for pulls that it leaves unserved, and it can hold a pull of status for 8 s more. Its subtree gets a heartbeat every 8 s. A fresh SOS waits no longer for it, but [status can be refused](thin-lines.md#what-a-liar-can-do).
 
 ## What is next
 

@@ -97,3 +97,31 @@ Commit `da10f1d4` has a switch for each trial. These were not kept:
 **`phone-town`** gave 32, 27 and 18 s on seeds 301 to 303 before, and 35, 19 and 20 s after. Seed 301 broke reach both times.
 There, seven boats drifted off the valley's end. They took 7 s to find that they were a piece of their own, and 14 s more to link again, with some dials spent on each other.
 About 200 messages then came through one boat with four tree links, beside the live traffic. [Thin places](thin-places.md) goes on from there.
+
+## A broken bridge
+
+`sparse-lines` joins twenty islands, about 1,800 phones, in one mesh. Its spread p50 was 5.2 to 10.4 s by seed, where the path alone takes about 4.
+`bench/gap` showed why: so many phones hang on a single pair that one of those links is broken about half of the time, and then every message waits for it.
+The median lay on that edge, so it varied with chance more than with the map. One map gave 8.9 s, and 5.5 when it was cut short.
+
+A break took 12 s to mend, of which a dial needs 4.4:
+
+- **5 s for the radio to give it up.** The node knew after about 2.5. It now closes a silent bridge, unless its own radio is half full, or the mesh or that neighbour has a queue.
+  The village's trial above found no gain in this, since its breaks are boats that have left.
+- **Up to 3.5 s of rest,** which is meant for a hub's dependant that has had its turn. A link that went silent now has none.
+- **Crossed dials.** Both ends dial, and the lower id refused the other's, also while its own was one of the fifth that never arrive.
+  On a slow radio the first to arrive now wins. Both ends can give way in one instant, so each does so only once between two links.
+
+| | before | with all three |
+| --- | --- | --- |
+| A row of 16 phones, 3 seeds: from a bridge's first close to its next link | 6.5 to 7.3 s | 3.7 to 4.0 s |
+| The same: spread p99 | 13 to 17 s | 7.4 to 11 s |
+| `sparse-lines` cut to 220 s, seeds 6451 and 6453: spread p50 | 5.5, 5.5 s | 4.9, 4.5 s |
+| The same: SOS p99 | 21, 14 s | 13, 10 s |
+| `phone-village`, mean p99 of 20 seeds | 6.2 s | 5.7 s |
+| `phone-sos`, of 6 | 10.8 s | 9.6 s |
+| `phone-town`, 2 seeds | 10, 15 s | 12, 18 s |
+
+`phone-surge` (6 seeds) and `phone-return` (2) are level, and no run broke a promise. Only the first four rows are more than noise. The three rules were not measured apart.
+
+What is left of the p50 is the path: 30 to 55 hops of about 90 ms. A break of any other link of the tree adds 1 to 2 s, for a pull.

@@ -25,7 +25,7 @@ A narrow path reports to [admission](credit.md) if the tree stays on it: at once
 
 A survey at 10 kbit/s now finds 0.7 to 1.5 of the true rate. The queue corrects one that is too high. One that is too low leaves no queue, so a busy path is surveyed again, and no result is taken for less than the path has just carried.
 
-**One Bluetooth phone between two Wi-Fi groups** has no narrow path: its radio is slow, and the mesh did not wait for such a radio. It now reports half of its rate over its tree links. That first broke reach in 4 runs of 12 under load, since its gauge read 32 to 700 KB/s for 12.5. Its neighbours' trains fill it just as it times itself. With the rate from surveys all 18 runs keep reach, and save 6 to 10 messages a second. A slow *root* passed for such a relay in 4 draws of 24, and had everybody's status refused. It now hands the role over.
+**One Bluetooth phone between two Wi-Fi groups** has no narrow path: its radio is slow, and the mesh did not wait for such a radio. It now reports half of its rate over its tree links. That first broke reach in 4 runs of 12 under load, since its gauge read 32 to 700 KB/s for 12.5. Its neighbours' trains fill it just as it times itself. With the rate from surveys all 18 runs keep reach, and save 6 to 10 messages a second. A slow *root* passed for such a relay in 4 draws of 24, and had everybody's status refused. It now hands the role over. Surveys can still find 1.4 times its rate. The queue is then at its neighbours, and 1 seed of 30 broke reach. It now counts how late messages come as its own queue, and none does.
 
 **`radio/multi`** could not simply name its parts. A phone with only Bluetooth links would have had all of them "elsewhere", and lost every rule for a slow radio. So the main medium is the first that has a link. With real nodes on a modelled Bluetooth, a quarter of 60 runs saved under half as much as the rest in their first 40 s: an edge's survey had met the phone's own, and found a fifth of the rate. A second survey 10 s later cut that to a tenth of runs, and was not kept. The next comes after a minute.
 
@@ -33,9 +33,22 @@ A survey at 10 kbit/s now finds 0.7 to 1.5 of the true rate. The queue corrects 
 
 The promise wins over a stranger's claim. So one leaf that delays its answers can hold the whole mesh's status to about 250 bytes a second. Any slower, and its link is thin and holds back nothing. It could already reach the floor of 200 by a false word of room. An honest leaf on a line of 10 kbit/s does much the same, and the cure is to mark that line as thin. A liar can also make its own link thin, which costs only those behind it, and tell of nodes beyond thin lines that do not exist. Stations then send their signs of life as SOS.
 
+The strangers `narrow` and `thin` read each link at 1,000 and 400 bytes a second. In `village`, seed 1, with 1,254 status offered, every promise was kept:
+
+| strangers | status refused | SOS p99 |
+| --- | --- | --- |
+| one `narrow` | 1,043 | 0.6 s |
+| six | 337 | 0.4 s |
+| one `thin` | 0 | 0.3 s |
+| six | 326 | 0.3 s |
+
+Why six narrow ones do less than one, and six thin ones anything, was not traced.
+
 ## Thin paths
 
-A thin link carries the kind SOS, and nothing else. The mesh cannot read bodies, and a search needs both ends to agree on a range of keys, which the kind is. A gateway also passes signs of life and check-ins in the room that is left. Stations send the first as SOS while the mesh has a thin line. **Check-ins do not cross.**
+A thin link carries the kind SOS, and nothing else. The mesh cannot read bodies, and a search needs both ends to agree on a range of keys, which the kind is. A gateway also passes signs of life and check-ins in the room that is left. Stations send the first as SOS while the mesh has a thin line.
+
+**Check-ins** are found by a follower of history at each end, which has their keys announced 16 at a time, while the link is idle. The neighbour pulls those that it lacks. The follower's cursor moves on only when a later probe has been answered, so a break loses none. To push them would save the keys, but would send each back, and all of history again after a line is marked. No search covers them, so a site that is wiped, or crashes just as one comes, gets it only by a wider way.
 
 - An ask about status gets an empty answer, also through a full relay. To leave it unanswered would pair the later answers with the wrong asks.
 - I expected SOS that had waited for the line to look like a full mesh beyond it, and started their ages again. With waits of 20 s that changed nothing, on radios of 50 and of 2 Mbit/s, so it is gone.
