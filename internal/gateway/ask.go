@@ -104,7 +104,7 @@ func (g *Gateway) askDue() time.Duration {
 		return never
 	}
 	if g.hasTurn() {
-		return g.now
+		return g.yieldTill
 	}
 	wait := askAfter * (0.5 + g.luck)
 	if atWork {
@@ -113,11 +113,13 @@ func (g *Gateway) askDue() time.Duration {
 	if g.vain > 0 {
 		wait += askAgainAfter * math.Pow(growth, min(g.vain-1, mostGrowths))
 	}
+	wait *= math.Pow(float64(len(g.around(self)))/usualNeighbours, askByNeighbours) * math.Pow(oldLackAsk, min(float64(g.oldestShut())/float64(g.span(100)), 1.5))
 	due := g.waitFrom + g.span(wait*g.calmly(calmAsk)*math.Pow(g.rivalry(), askByRivalry))
 	if g.vain <= hopeful {
 		due = min(due, g.surveyAt)
 	}
-	return max(due, g.heldUntil+g.span(askGap+askWindow*g.rivalry()*g.draw*(1+askWindowBusy*g.busyness())))
+	window := askWindow * math.Pow(silentAsk, min(max(float64(g.quietFrom-g.sentAt)/float64(g.span(40)), 0), 1.5))
+	return max(due, g.heldUntil+g.span(askGap+window*g.rivalry()*g.draw*(1+askWindowBusy*g.busyness())))
 }
 
 // mustSurvey is true when a survey goes before this gateway's own offers.

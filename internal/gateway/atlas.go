@@ -66,6 +66,7 @@ type peer struct {
 	got, sent    float64       // its packets, with a fading memory; both 0 if it is no neighbour
 	serial       byte
 	more         bool
+	toldLinks    bool
 	fragment     *piece // the last that it sent of a message that was not whole here
 	slighted     int    // packets that this gateway has sent since it heard or named that one
 	standing
@@ -122,7 +123,7 @@ func (g *Gateway) meet(p *packet) int {
 	sender.serial, sender.heardAt, sender.more, sender.slighted = p.serial, g.now, p.more, 0
 	g.rate(from)
 	if p.links != nil {
-		g.said[from], g.charted = [mostPeers]float32{}, 0
+		g.said[from], g.charted, sender.toldLinks = [mostPeers]float32{}, 0, true
 		for _, l := range p.links[:min(len(p.links), mostPeers/2)] {
 			if to := g.find(l.peer, from); to != from {
 				g.said[from][to] = float32(l.quality) / bestQuality
@@ -184,6 +185,20 @@ func (a *atlas) chart(peer int) {
 			a.links[peer], a.hears[peer] = append(a.links[peer], edge{other, quality}), a.hears[peer]|1<<other
 		}
 	}
+}
+
+// hearers is the links of a peer that has just been heard. If nobody has told of any, they are guessed from how well
+// the neighbours hear each other. Otherwise a whole crowd would pass its packet on at once.
+func (a *atlas) hearers(peer int) []edge {
+	if peer == self || len(a.around(peer)) > 1 || a.peers[peer].toldLinks {
+		return a.around(peer)
+	}
+	var guessed []edge
+	for _, e := range a.around(self) {
+		shared := float32((a.neighbours(e.to) & a.neighbours(self)).count()) / float32(len(a.around(self)))
+		guessed = append(guessed, edge{e.to, e.quality * shared})
+	}
+	return guessed
 }
 
 // rivalry is how many others could spoil this gateway's packets, as a share of the usual. A hidden one counts double.

@@ -15,6 +15,7 @@ type belief struct {
 
 	lack    [mostPeers]float32 // the chance that each peer lacks it
 	lacking peerSet            // those for which that is not 0
+	shownBy peerSet            // those that have given a sign of having it
 	untold  [mostPeers]float32 // the chance that no digest has shown the peer so
 }
 
@@ -32,6 +33,12 @@ func (b *belief) setLack(peer int, lack float32) {
 	if b.lack[peer], b.lacking = lack, b.lacking|1<<peer; lack < negligible {
 		b.lack[peer], b.lacking = 0, b.lacking&^(1<<peer)
 	}
+}
+
+// has notes that a peer surely has the piece.
+func (b *belief) has(peer int) {
+	b.setLack(peer, 0)
+	b.shownBy |= 1 << peer
 }
 
 // probablyLacking is the peers that more likely lack the piece than not.
@@ -60,15 +67,16 @@ func (b *belief) weigh(peer int, times float32) {
 
 // admitted notes that a peer's filter admits the piece. It may have come from a gateway that is not heard here, so no lack was certain.
 func (b *belief) admitted(peer int, falseRate float32) {
-	b.setLack(peer, min(b.lack[peer], surestAdmitted))
+	b.setLack(peer, min(b.lack[peer], float32(surestAdmitted)))
 	b.weigh(peer, falseRate)
+	b.shownBy |= 1 << peer
 }
 
 // aired notes that a peer has sent some pieces in one packet, with others that are unknown here.
 // One who lacks several of them keeps the sum, and often opens it later.
 func (g *Gateway) aired(from int, pieces []*piece, unknown int) {
 	var before [mostMixed]float32
-	for _, e := range g.around(from) {
+	for _, e := range g.hearers(from) {
 		arrives := e.quality
 		for range unknown {
 			arrives *= 0.85
@@ -87,7 +95,7 @@ func (g *Gateway) aired(from int, pieces []*piece, unknown int) {
 		}
 	}
 	for _, p := range pieces {
-		p.setLack(from, 0)
+		p.has(from)
 		p.movedAt, p.airedAt, p.sent = g.now, g.now, p.sent || from == self
 	}
 }
@@ -97,7 +105,7 @@ func (g *Gateway) rested(from int) {
 	hidden := g.neighbours(from) &^ g.neighbours(self)
 	for _, p := range g.live {
 		for peer := range (p.lacking & hidden).all() {
-			p.setLack(peer, p.lack[peer]*(0.05+0.95*p.lack[from]))
+			p.setLack(peer, p.lack[peer]*(float32(restedLack)+float32(1-restedLack)*p.lack[from]))
 		}
 	}
 }

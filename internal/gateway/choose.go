@@ -26,7 +26,7 @@ type load struct {
 }
 
 // need counts a doubt for less than its odds, since a digest settles it more cheaply than a packet.
-func need(lack float32) float32 { return lack * (0.43 + 0.57*lack) }
+func need(lack float32) float32 { return lack * (float32(doubtNeed) + float32(1-doubtNeed)*lack) }
 
 // reach is how many gateways would gain a piece if a peer sent it on a clear channel.
 func (g *Gateway) reach(peer int, p *piece) (sum float32) {
@@ -43,7 +43,7 @@ func (g *Gateway) unspoilt(receiver int, silent peerSet, each float64) float32 {
 }
 
 func (g *Gateway) choose() (l load) {
-	const least, contested = 0.03, 0.25
+	const contested = 0.25
 	silent, risk, enough := g.neighbours(self), exposedRisk, leastGain*math.Pow(leastGainBusy, g.busyness())
 	if g.hasTurn() && g.inviter != self {
 		silent, risk, enough = silent|g.neighbours(g.inviter), invitedRisk, enough*leastGainInvited
@@ -51,19 +51,22 @@ func (g *Gateway) choose() (l load) {
 	var odds []float32
 	for _, e := range g.around(self) {
 		odds = append(odds, e.quality*g.unspoilt(e.to, silent, risk))
+		if p := &g.peers[e.to]; p.surplus > 1 && p.patience > 0 {
+			enough *= math.Pow(leastGainBehind, 1/float64(len(g.around(self))))
+		}
 	}
 	for _, p := range g.live {
 		if p.of == nil || p.lacking&g.neighbours(self) == 0 {
 			continue
 		}
 		reach := g.reach(self, p)
-		if reach < least {
+		if reach < float32(leastExtra) {
 			continue
 		}
 		if l.pending = l.pending || reach >= contested; g.now < p.leftTill && reach < 1.5 {
 			continue
 		}
-		if o := g.offer(p, odds, g.deference(p, reach)); o.gain >= float32(enough) && o.sole >= leastNeed || o.sole >= float32(leastSole) {
+		if o := g.offer(p, odds, g.deference(p, reach)); o.gain >= float32(enough) && o.sole >= float32(leastNeed) || o.sole >= float32(leastSole) {
 			l.offers, l.pending = append(l.offers, o), true
 		} else {
 			l.extras = append(l.extras, o)
@@ -105,21 +108,26 @@ func (g *Gateway) offer(p *piece, odds []float32, deference [mostPeers]float32) 
 			}
 		}
 		share := need(p.lack[e.to]) * (1 - left)
-		o.gains[i], o.gain, o.sole = odds[i]*share, o.gain+odds[i]*share, max(o.sole, share)
+		var beyond float32
+		for far := range (p.lacking & g.neighbours(e.to) &^ g.neighbours(self)).all() {
+			beyond += p.lack[far]
+		}
+		o.gains[i] = odds[i] * share * (1 + float32(beyondGain)*beyond)
+		o.gain, o.sole = o.gain+o.gains[i], max(o.sole, share)
 	}
 	return o
 }
 
 // mixed returns the best offer, with any others that add to what the packet is worth.
-func (g *Gateway) mixed(l load) []offer {
+func (g *Gateway) mixed(l load, salt uint64) []offer {
 	chosen := l.offers[:1:1]
 	// Others can look up only a live piece by its short name, and only news is sure to be live.
 	others := slices.DeleteFunc(slices.Concat(l.offers[1:], l.extras), func(o offer) bool { return g.isHistory(o.piece) })
 	for worth := g.worth(chosen); len(chosen) < mostMixed && !g.isHistory(chosen[0].piece); {
 		var best []offer
-		worth *= 1.01
+		worth *= float32(1 + leastAdded)
 		for _, o := range others {
-			if slices.ContainsFunc(chosen, func(c offer) bool { return nameOf(c.hash) == nameOf(o.hash) }) {
+			if slices.ContainsFunc(chosen, func(c offer) bool { return nameOf(c.hash, salt) == nameOf(o.hash, salt) }) {
 				continue
 			}
 			more := append(slices.Clip(chosen), o)
@@ -162,9 +170,9 @@ func (g *Gateway) sendData(l load) {
 	p := g.newPacket()
 	var pieces []*piece
 	var fed peerSet
-	for _, o := range g.mixed(l) {
+	for _, o := range g.mixed(l, p.salt()) {
 		fed |= o.probablyLacking()
-		pieces, p.labels = append(pieces, o.piece), append(p.labels, label{ageOf(g.now - o.born), nameOf(o.hash)})
+		pieces, p.labels = append(pieces, o.piece), append(p.labels, label{ageOf(g.now - o.born), nameOf(o.hash, p.salt())})
 	}
 	p.payload, p.tier = sumOf(pieces), min(l.offers[0].tier, lastSentTier)
 	g.addRecent(p, g.span(usualSpan), usualBitsEach, pieces)

@@ -85,6 +85,9 @@ type Config struct {
 // History is the age of a message that the node has had for an unknown time.
 const History = time.Duration(math.MaxInt64 / 4)
 
+// typicalBytes is the packet that holds a typical call.
+const typicalBytes = 205
+
 const never = time.Duration(math.MaxInt64)
 
 // Gateway is one end of the channel.
@@ -107,7 +110,6 @@ type Gateway struct {
 
 // New starts a gateway that holds nothing. The host then offers it the node's history.
 func New(now time.Duration, cfg Config) *Gateway {
-	const typicalBytes = 205
 	g := &Gateway{
 		channel: cfg.Channel, host: cfg.Host, random: rand.New(rand.NewPCG(cfg.Seed, cfg.Name)), now: now, started: now,
 		turn:    cfg.Channel.Airtime(min(cfg.Channel.PacketBytes, typicalBytes)) + meanTries*cfg.Channel.Slot,

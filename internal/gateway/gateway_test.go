@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -58,11 +59,12 @@ func (l *lone) run(period time.Duration) {
 }
 
 // carrying is a neighbour's packet.
-func carrying(pieces ...[]byte) []byte {
-	p := packet{sender: 7}
+func carrying(pieces ...[]byte) []byte { return loaded(packet{sender: 7}, pieces...) }
+
+func loaded(p packet, pieces ...[]byte) []byte {
 	var all []*piece
 	for _, bytes := range pieces {
-		p.labels, all = append(p.labels, label{name: nameOf(hashOf(bytes))}), append(all, &piece{belief: &belief{bytes: bytes}})
+		p.labels, all = append(p.labels, label{name: nameOf(hashOf(bytes), p.salt())}), append(all, &piece{belief: &belief{bytes: bytes}})
 	}
 	p.payload = sumOf(all)
 	return p.encode()
@@ -97,6 +99,50 @@ func TestMixturesOpenInAnyOrder(t *testing.T) {
 	}
 	if l.hear(a.Raw); len(l.taken) != 3 {
 		t.Errorf("it took %d of 3", len(l.taken))
+	}
+}
+
+func TestPieceWhoseNameIsTakenInOneMixtureComesOutOfTheNext(t *testing.T) {
+	first, second := packet{sender: 7}, packet{sender: 7, serial: 1}
+	var had, lacked *message.Message
+	named := map[uint16]*message.Message{}
+	for i := 0; had == nil; i++ {
+		lacked = signed(t, i%256, 10+i/256)
+		name := nameOf(hashOf(lacked.Raw), first.salt())
+		had, named[name] = named[name], lacked
+	}
+	l, other := newLone(t, 1), signed(t, 1, 90)
+	l.Offer(0, had, 0)
+	l.Offer(0, other, 0)
+	l.Hear(time.Second, loaded(first, lacked.Raw, other.Raw))
+	if l.Hear(3*time.Second, loaded(second, lacked.Raw, other.Raw)); l.taken[lacked.Key] == nil {
+		t.Error("it has not taken it")
+	}
+}
+
+func TestCrowdDoesNotEchoASenderWhoseLinksAreUnknown(t *testing.T) {
+	const crowd = 10
+	echoes := 0
+	for seed := range uint64(crowd) {
+		l := newLone(t, 1)
+		l.random = rand.New(rand.NewPCG(seed, 0))
+		links := []heardLink{{l.peers[self].id, bestQuality}}
+		for other := range id(crowd) {
+			links = append(links, heardLink{100 + other, bestQuality})
+		}
+		for _, other := range links[1:] {
+			l.run(5 * time.Second)
+			l.Hear(l.clock, (&packet{sender: other.peer, links: links}).encode())
+		}
+		l.run(time.Minute)
+		l.hear(signed(t, 1, 60).Raw)
+		l.sent = nil
+		if l.run(4 * time.Second); slices.ContainsFunc(l.sent, func(raw []byte) bool { return len(raw) > message.OverheadBytes }) {
+			echoes++
+		}
+	}
+	if echoes > crowd/3 {
+		t.Errorf("%d of %d would have passed it on before they could hear each other", echoes, crowd)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 type mixture struct {
 	from   int
 	began  time.Duration
+	salt   uint64
 	labels []label
 	sum    []byte
 }
@@ -37,7 +38,7 @@ func (g *Gateway) unpack(from int, p *packet, began time.Duration) (carried []*p
 			carried = []*piece{got}
 		}
 	default:
-		m := &mixture{from, began, p.labels, slices.Clone(p.payload)}
+		m := &mixture{from, began, p.salt(), p.labels, slices.Clone(p.payload)}
 		var unknown []label
 		if carried, unknown = g.sort(m); len(unknown) > 1 {
 			g.mixes = append(g.mixes[max(0, len(g.mixes)+1-mostMixtures):], m)
@@ -50,7 +51,7 @@ func (g *Gateway) unpack(from int, p *packet, began time.Duration) (carried []*p
 			g.peers[from].fragment, g.peers[from].patience = c, patience
 		}
 		for _, l := range p.labels {
-			if len(p.labels) == 1 || l.name == nameOf(c.hash) {
+			if len(p.labels) == 1 || l.name == nameOf(c.hash, p.salt()) {
 				g.redate(c, l.age.before(began))
 			}
 		}
@@ -76,7 +77,7 @@ func (g *Gateway) redate(p *piece, born time.Duration) {
 // sort divides a mixture's pieces into those that are live here and those that are not.
 func (g *Gateway) sort(m *mixture) (known []*piece, unknown []label) {
 	for _, l := range m.labels {
-		if at := slices.IndexFunc(g.live, func(p *piece) bool { return nameOf(p.hash) == l.name }); at >= 0 {
+		if at := slices.IndexFunc(g.live, func(p *piece) bool { return nameOf(p.hash, m.salt) == l.name }); at >= 0 {
 			known = append(known, g.live[at])
 		} else {
 			unknown = append(unknown, l)
@@ -97,7 +98,7 @@ func (g *Gateway) solve(m *mixture) *piece {
 	const mostZeros = 64
 	least := max(len(bytes.TrimRight(padded, "\x00")), 1)
 	for length := least; length <= min(len(padded), least+mostZeros); length++ {
-		if nameOf(hashOf(padded[:length])) == unknown[0].name {
+		if nameOf(hashOf(padded[:length]), m.salt) == unknown[0].name {
 			return g.receive(padded[:length], unknown[0].age, m.began)
 		}
 	}
@@ -116,4 +117,15 @@ func (g *Gateway) peel() {
 			i = -1
 		}
 	}
+}
+
+// oldestShut is the age of the oldest piece that the kept mixtures show to be lacking.
+func (g *Gateway) oldestShut() (oldest time.Duration) {
+	for _, m := range g.mixes {
+		_, unknown := g.sort(m)
+		for _, l := range unknown {
+			oldest = max(oldest, g.now-l.age.before(m.began))
+		}
+	}
+	return oldest
 }

@@ -36,9 +36,9 @@ func (g *Gateway) freeAt() time.Duration {
 	} else if !g.channel.HoldsOne {
 		return g.endsAt()
 	}
-	const typicalBytes, lateSlots = 180, 8 // the repeats must last until the modem is almost surely empty
+	const shortBytes, lateSlots = 180, 8 // the repeats must last until the modem is almost surely empty
 	early := time.Duration(earlySlots * float64(g.channel.Slot))
-	return g.endsAt() + max(-early, lateSlots*g.channel.Slot-g.channel.Airtime(min(g.channel.PacketBytes, typicalBytes)))
+	return g.endsAt() + max(-early, lateSlots*g.channel.Slot-g.channel.Airtime(min(g.channel.PacketBytes, shortBytes)))
 }
 
 func (g *Gateway) newPacket() *packet {

@@ -71,7 +71,8 @@ func hashOf(piece []byte) uint64 {
 	return binary.BigEndian.Uint64(sum[:])
 }
 
-func nameOf(hash uint64) uint16 { return uint16(hash >> 48) }
+// nameOf is a piece's name in one packet. Whoever has another of that name cannot open the mixture, so it changes with the salt.
+func nameOf(hash, salt uint64) uint16 { return uint16(mix(hash^salt) >> 48) }
 
 // age is how long a message has been on the channel, as a packet gives it.
 type age byte

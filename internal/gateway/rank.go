@@ -50,9 +50,17 @@ func (g *Gateway) weight(p *piece) float32 {
 	}
 	waited := min(g.now-p.born, recentFor)
 	near := g.neighbours(self)
+	if lackers := p.probablyLacking() & near; lackers != 0 {
+		var present time.Duration
+		for peer := range lackers.all() {
+			present = max(present, min(waited, g.now-g.peers[peer].backAt))
+		}
+		waited -= time.Duration(awayDiscount * float64(waited-present))
+	}
 	far := (1<<len(g.peers) - 1) &^ near &^ (1 << self)
 	ahead := math.Pow(nearWeight, p.meanLack(near)) * math.Pow(farWeight, p.meanLack(far))
-	return float32((1 + math.Pow(float64(waited)/float64(g.span(agedAfter)), agePower)) * ahead * when(isFragment(p.bytes), fragmentWeight))
+	fragments := max(typicalBytes/float64(g.channel.PacketBytes), 1) // there are more pieces to wait for, in shorter turns
+	return float32((1 + math.Pow(float64(waited)/float64(g.span(agedAfter*fragments*fragments)), agePower)) * ahead * when(isFragment(p.bytes), fragmentWeight))
 }
 
 // callers has, by name, when her last few messages came to the channel.

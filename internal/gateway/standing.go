@@ -86,7 +86,7 @@ func (g *Gateway) read(from int, by *packet, began time.Duration, carried []*pie
 			g.lacks(from, p, began)
 			continue
 		case s.level() && p.of != nil:
-			p.setLack(from, 0)
+			p.has(from)
 		case p.lack[from] > 0 && s.covers(p):
 			p.admitted(from, falseRate)
 		}
@@ -121,7 +121,13 @@ func (g *Gateway) lacks(peer int, p *piece, began time.Duration) {
 	if p.lack[peer] < 0.5 {
 		p.movedAt = g.now
 	}
-	p.setLack(peer, max(p.lack[peer], sure))
+	surprise := max(sure-p.lack[peer], 0)
+	p.setLack(peer, p.lack[peer]+surprise)
+	p.shownBy &^= 1 << peer
+	// One collision stops a piece for a whole side.
+	for far := range (g.neighbours(peer) &^ g.neighbours(self) &^ p.shownBy &^ (1 << self)).all() {
+		p.setLack(far, p.lack[far]+(1-p.lack[far])*surprise*float32(beyondLack))
+	}
 }
 
 // suspect shares out what a neighbour's count shows it to lack, among the pieces that are too old for its filter.

@@ -20,10 +20,12 @@ type turns struct {
 	draw      float64       // this gateway's luck in the present contest, from 0 to 1
 	readyAt   time.Duration // since when it has had something to send
 
-	invited bool
-	inviter int
-	heir    int  // whom it gave the turn to, until it hears anyone; self for none
-	retook  bool // it has taken the turn back, and has heard nobody since
+	invited   bool
+	inviter   int
+	heir      int           // whom it gave the turn to, until it hears anyone; self for none
+	retook    bool          // it has taken the turn back, and has heard nobody since
+	awaited   id            // the heir of the last packet, heard or sent
+	yieldTill time.Duration // a neighbour has a turn too, and its packet is probably in its modem
 
 	runFrom  time.Duration // since when it has sent at least every third packet
 	polledAt time.Duration
@@ -35,7 +37,10 @@ type turns struct {
 func (g *Gateway) heard(from int, p *packet, airtime time.Duration) {
 	const memory = 0.85
 	g.busy, g.busyAt = g.busyness()*memory+(1-memory)*float64(flag(p.next != nobody, 1)), g.now
-	g.heir, g.retook = self, false
+	if g.awaited != p.sender && g.now-g.quietFrom < g.span(1.6) && g.isNeighbour(g.awaited) {
+		g.yieldTill = g.now + g.span(yieldFor)
+	}
+	g.heir, g.retook, g.awaited = self, false, p.next
 	if hold := g.heldUntil - g.quietFrom; g.deferred(airtime) {
 		g.invited, g.quietFrom = false, g.endsAt()
 		g.heldUntil = g.quietFrom + hold
@@ -45,11 +50,16 @@ func (g *Gateway) heard(from int, p *packet, airtime time.Duration) {
 	g.invited, g.inviter = p.next == g.peers[self].id, from
 	switch {
 	case g.invited || p.next == nobody:
-	case slices.ContainsFunc(g.around(self), func(e edge) bool { return g.peers[e.to].id == p.next }):
+	case g.isNeighbour(p.next):
 		g.heldUntil += g.span(holdNear)
 	default:
-		g.heldUntil += g.span(holdFar * math.Pow(holdFarBusy, g.busy))
+		hidden := float64((g.neighbours(from)&^g.neighbours(self)).count()-1) / float64(max(len(g.around(from)), 1))
+		g.heldUntil += g.span(holdFar * math.Pow(holdFarBusy, g.busy) * math.Pow(holdFarHidden, hidden*hidden))
 	}
+}
+
+func (g *Gateway) isNeighbour(who id) bool {
+	return slices.ContainsFunc(g.around(self), func(e edge) bool { return g.peers[e.to].id == who })
 }
 
 // busyness is from 0 to 1, and fades in silence.
@@ -66,15 +76,16 @@ func (g *Gateway) send(p *packet, heir int) {
 		g.runFrom = g.now
 	}
 	g.hand(p)
+	g.awaited = p.next
 	g.invited, g.inviter, g.heir, g.heardTier = heir == self, self, max(heir, self), criticalTier
 	g.quietFrom, g.heldUntil, g.readyAt, g.draw = g.endsAt(), g.endsAt(), never, g.random.Float64()
 	if g.heir != self {
-		g.heldUntil += g.span(holdOwn)
+		g.heldUntil += g.span(holdOwn * math.Pow(g.rivalry(), holdOwnByRivalry))
 	}
 }
 
 // hasTurn is false once an invitation has gone stale.
-func (g *Gateway) hasTurn() bool { return g.invited && g.now <= g.quietFrom+g.turn/4 }
+func (g *Gateway) hasTurn() bool { return g.invited && g.now <= max(g.quietFrom, g.yieldTill)+g.turn/4 }
 
 // retake takes back, once, a turn that its heir has not been heard to use. It returns when to look again.
 func (g *Gateway) retake() time.Duration {
@@ -99,7 +110,7 @@ func (g *Gateway) dataDue(offers []offer) time.Duration {
 	best := &offers[0]
 	allowed := g.dutyAllows(headBytes+len(best.bytes), best.tier.dutyShare())
 	if g.hasTurn() {
-		return allowed
+		return max(allowed, g.yieldTill)
 	}
 	// Turns that pass among others must not shut it out. It hands over its packet while the heir is sending.
 	if g.heldUntil > g.now && g.draw < bargeChance && (best.tier < g.heardTier || g.now-g.readyAt > g.span(bargeAfter)) {

@@ -117,6 +117,34 @@ Under a low duty, slower asking, higher thresholds, and waits that grow with the
 
 My wrong guess was that one lever would do it. Each gain moves the queue elsewhere.
 
+## A third attempt
+
+The ground was 80 maps of the sparse county, of which the fit saw 60. Figures are geometric means of p99, good to about 6 s over 80 runs and 3 s over 320.
+
+**The worst call is seldom slow at every hop.** It stops for 100 to 300 s at one frontier. The packet that should have crossed met the other end's chain of turns, and was spoilt for all beyond at once. Its sender took those losses to be independent, and learnt otherwise one neighbour at a time. In two bad runs of five, one straggler then adds 80 to 170 s.
+
+Tracing also found two bugs: [pieces that shared a name](../bugs/gateway-twin-names.md), and [a crowd that echoed a newcomer](../bugs/gateway-crowd-echo.md).
+
+| Tried by itself, against 310 (80 runs) | s | |
+| --- | --- | --- |
+| Those with few neighbours ask sooner | 295 | Kept |
+| A neighbour counts for those beyond it, who are taken to share an unexpected lack | 301 | Kept |
+| "No more to send" says less of those beyond | 303 | Kept |
+| An heir waits half a second if a neighbour has a turn too | 305 | Kept. One packet in seven began in the same slot as a neighbour's. |
+| A packet must be worth more while the neighbours are ahead | 306 | Kept |
+| History for a gateway that was down counts as younger | 309 | Kept |
+| A denial raises the lack of neighbours that are placed alike | 309 | |
+| An heir's silence raises the doubt about the packet that named it | 310 | |
+| Against 282: asking sooner after a long silence, or for an old piece; more pieces in a mixture | 277 to 279 | Kept |
+| Against 282: asking through a hold; the turn for those who may lack an old piece | 292, 294 | |
+| Granted six fixed relays, with heirs | 429 to 467 | |
+| Granted those relays, a clock, and three slots in turn | 362 to 499 | The modem's wait overruns a slot of 2.3 s, and everybody else's asking spoils the rest. |
+| Granted what each neighbour has | 235 | 218 with what all have, and more weight for age. |
+
+All numbers were then fitted again, on about 35,000 trials, for the tail more than the mean. **Together that gives 287 s against 303,** over 320 runs, and the same p50 of 88 s. One run in ten still passes 365 s. The first fit reached 275 on the other 20 maps, where the old numbers gave 297. But it made a star and a lossy chain 15 to 25% slower, and left a returning gateway's catch-up late in 1 run of 25. Part of the gain was given back for those. A last fit, with more of other ground, and nine single changes by hand all stayed within 284 to 293.
+
+With packets of 100 bytes, twelve single changes left p99 over 1,100 s. That flood needs about all of the channel for the whole run. Age now counts for less there, since everything is old.
+
 ## What stands in the way of the target
 
 Two cheats, on an earlier version that gave 116 and 422:
