@@ -26,7 +26,8 @@ type phone struct {
 
 	pipe       *pipe // nil while it is switched off
 	paused     bool
-	owed       bool // see Air.owed
+	owed       bool      // see Air.owed
+	fullAt     time.Time // when its pipe last would not take all
 	clockError time.Duration
 
 	// A node numbers its own dials oddly, and knows other links as twice the radio's number.
@@ -159,8 +160,12 @@ func (p *phone) owe() {
 
 // flush writes to the node, and reports whether it is owed nothing more.
 func (p *phone) flush() (done bool) {
-	if p.pipe != nil {
-		if p.pipe.write(); len(p.pipe.out) > mostUnsentBytes {
+	const fullWait = 8 * tick // a node has more than that much work in a pipe that is full
+	if p.pipe != nil && p.air.stepped.Sub(p.fullAt) >= fullWait {
+		if p.pipe.write(); len(p.pipe.out) > 0 {
+			p.fullAt = p.air.stepped
+		}
+		if len(p.pipe.out) > mostUnsentBytes {
 			p.radio.Lose(p.air.now, func(int) bool { return true })
 		}
 	}
