@@ -115,12 +115,11 @@ func (n *Node) giveWay() {
 func (n *Node) tick() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.closed {
-		return
-	}
-	n.maintain(n.now())
 	n.timerAt = inbox.Never
-	n.flush()
+	if n.collect(); !n.closed && n.timerAt == inbox.Never { // or a delivery has done the rest
+		n.maintain(n.now())
+		n.flush()
+	}
 }
 
 func (n *Node) maintain(now time.Duration) {
@@ -131,6 +130,7 @@ func (n *Node) maintain(now time.Duration) {
 		n.store.Maintain()
 		n.lookAtBattery(now)
 		n.logOtherVersion(now)
+		n.logProcessor()
 	}
 	if short := n.core.ShortOfCPU(); short != n.shortOfCPU {
 		n.shortOfCPU = short
@@ -185,6 +185,7 @@ func (n *Node) flush() {
 		n.onDozing(dozing)
 	}
 	next = min(next, n.upkeepAt+slack)
+	n.gather()
 	n.radio.Flush()
 	if was := n.makingRoom; was != n.store.MakingRoom() {
 		n.makingRoom = !was

@@ -51,6 +51,7 @@ type Config struct {
 // Node is one phone in the mesh. Its methods may be called from any goroutine.
 type Node struct {
 	radio      radio.Radio
+	gatherer   radio.Gatherer // nil if the radio is none
 	clock      func() time.Time
 	now        func() time.Duration
 	onDozing   func(bool)
@@ -84,7 +85,10 @@ type Node struct {
 	crowdedUntil time.Duration // see helpers
 	batteryAt    time.Duration
 	dozing       bool
+	gathering    bool
 	shortOfCPU   bool
+	throttled    bool // as was last logged
+	narrow       bool // likewise
 	lastTicket   uint64
 	turns        turns
 	dates        dates
@@ -121,6 +125,7 @@ func Open(cfg Config) (*Node, error) {
 	if n.ranking.ranker = cfg.Ranker; n.radio == nil {
 		n.radio = noRadio{}
 	}
+	n.gatherer, _ = n.radio.(radio.Gatherer)
 	if n.clock == nil {
 		n.clock = n.machineClock
 	}
@@ -175,7 +180,7 @@ func (n *Node) start(dir string, watchClock bool) error {
 	n.core, err = node.New(n.now(), node.Config{
 		Signer: signer, Port: n.radio, Limits: n.radio.Limits(), LinkKey: linkKey,
 		Store: n.store, Host: host{n}, Checker: &n.checker, Expect: n.checker.Expect, Heard: n.noteHeard, Entropy: rand.Reader,
-		Clock: wallClock{n}, Ranker: host{n},
+		Clock: wallClock{n}, Ranker: host{n}, Gathers: n.gatherer != nil,
 	})
 	if err != nil {
 		n.closed = true

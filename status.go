@@ -191,3 +191,14 @@ func (n *Node) logOtherVersion(now time.Duration) {
 			"theirs", n.otherVersion, "ours", wire.Version)
 	}
 }
+
+func (n *Node) logProcessor() {
+	throttled, room := n.core.Throttled(), n.core.ProcessorRoom()
+	if throttled && !n.throttled {
+		n.logger.Warn("the node gets too little CPU for the traffic, so it takes SOS first", "leaf", n.core.Leaf())
+	}
+	if room > 0 && !n.narrow {
+		n.logger.Warn("the mesh must wait for this node's CPU, so status may be refused", "messages_a_second", int(room))
+	}
+	n.throttled, n.narrow = throttled, room > 0
+}

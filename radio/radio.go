@@ -155,6 +155,14 @@ type Rester interface {
 	Rest(link Link, resting bool)
 }
 
+// Gatherer is a Radio whose events can wait until the node asks for them, which saves a busy node most of its wake-ups.
+type Gatherer interface {
+	// Gather says whether they may. The node then calls Collect at least ten times a second. It is called as a Port is.
+	Gather(on bool)
+	// Collect delivers those that have waited. Calls come one at a time, never from inside deliver, and may follow Stop.
+	Collect()
+}
+
 // Keyed is a Radio that proves a key on each link, so that another can admit it by name.
 type Keyed interface {
 	Key() string // empty if it has none that lasts

@@ -63,12 +63,24 @@ func (c *carrier) conn() net.Conn {
 
 // Read also has TCP's retries follow the round trip, since the machine is awake anyway when bytes have come.
 func (c *carrier) Read(buffer []byte) (int, error) {
-	size, err := c.conn().Read(buffer)
+	defer c.refit()
+	return c.conn().Read(buffer)
+}
+
+func (c *carrier) refit() {
 	if time.Since(c.fittedAt) >= refitPeriod {
 		c.fittedAt = time.Now()
 		c.fitRetries()
 	}
-	return size, err
+}
+
+// Hush implements streams.Quiet. A paced link has a reader of its own.
+func (c *carrier) Hush(on bool) bool { return c.paced.Load() == nil && c.stream.Hush(on) }
+
+// TryRead implements streams.Quiet.
+func (c *carrier) TryRead(buffer []byte) (int, error) {
+	defer c.refit()
+	return c.stream.TryRead(buffer)
 }
 
 func (c *carrier) Write(data []byte) (int, error) { return c.conn().Write(data) }

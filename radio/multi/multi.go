@@ -177,6 +177,24 @@ func (r *Radio) Rest(link radio.Link, resting bool) {
 	}
 }
 
+// Gather implements radio.Gatherer.
+func (r *Radio) Gather(on bool) {
+	for _, part := range r.parts {
+		if gatherer, ok := part.(radio.Gatherer); ok {
+			gatherer.Gather(on)
+		}
+	}
+}
+
+// Collect implements radio.Gatherer.
+func (r *Radio) Collect() {
+	for _, part := range r.parts {
+		if gatherer, ok := part.(radio.Gatherer); ok {
+			gatherer.Collect()
+		}
+	}
+}
+
 // SetBeacon implements radio.Port.
 func (r *Radio) SetBeacon(beacon []byte) {
 	for _, part := range r.parts {

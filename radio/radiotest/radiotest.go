@@ -6,8 +6,10 @@ package radiotest
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -35,7 +37,7 @@ func Run(t *testing.T, newPair func(t *testing.T) Pair) {
 		run  func(t *testing.T, pair Pair, a, b *probe)
 	}{
 		{"Limits", checkLimits}, {"Beacons", checkBeacons}, {"Filter", checkFilter},
-		{"Frames", checkFrames}, {"BackPressure", checkBackPressure},
+		{"Frames", checkFrames}, {"BackPressure", checkBackPressure}, {"Gathering", checkGathering},
 		{"Refusal", checkRefusal}, {"Nobody", checkNobody}, {"Close", checkClose}, {"CancelledDial", checkCancelledDial},
 		{"CrossedDials", checkCrossedDials}, {"UnknownLink", checkUnknownLink},
 		{"Restart", checkRestart}, {"Rotation", checkRotation}, {"Silence", checkSilence},
@@ -131,6 +133,34 @@ func checkFrames(_ *testing.T, _ Pair, a, b *probe) {
 	near, _ := a.link(b)
 	exchange(a, b, near, airtimeBytes(a.limits))
 	a.await("Drained for all but a window", func() bool { return near.sent-near.drained < a.limits.WindowBytes() })
+}
+
+// checkGathering has frames, and the end of a link, come to a node that collects them, and to one that has stopped doing so.
+func checkGathering(t *testing.T, _ Pair, a, b *probe) {
+	gatherer, ok := b.radio.(radio.Gatherer)
+	if !ok {
+		t.Skip("it is no radio.Gatherer")
+	}
+	near, far := a.link(b)
+	for round, on := range []bool{true, false, true} {
+		b.do(func() { gatherer.Gather(on) })
+		ctx, stop := context.WithCancel(t.Context())
+		var collector sync.WaitGroup
+		collector.Go(func() {
+			for ; on && ctx.Err() == nil; time.Sleep(2 * time.Millisecond) {
+				gatherer.Collect()
+			}
+		})
+		a.do(func() { near.received = nil })
+		if exchange(a, b, near, 2*radio.QueueBytes); round == 2 {
+			a.do(func() { a.close(near) })
+			b.await("Down", func() bool { return far.down })
+		}
+		stop()
+		collector.Wait()
+	}
+	b.stop()
+	gatherer.Collect()
 }
 
 // checkBackPressure stalls the receiver. Nothing may be lost, and Drained must stop: a driver may leave

@@ -54,6 +54,7 @@ type processor struct {
 func onProcessor(share float64, now time.Duration, cfg node.Config, start func(node.Config) (Node, error)) (Node, error) {
 	p := &processor{share: share, host: cfg.Host, saved: mostSaved, earnedAt: now, flushAt: now}
 	cfg.Checker, cfg.Store, cfg.Expect = meteredChecker{cfg.Checker, p}, meteredStore{cfg.Store, p}, p.expect
+	cfg.Gathers = true
 	var err error
 	p.Node, err = start(cfg)
 	return p, err
@@ -87,7 +88,11 @@ func (p *processor) Flush(now time.Duration) time.Duration {
 	if p.stopped && p.saved >= slice {
 		p.stopped, p.saved = false, p.saved-stopCost
 	}
-	if !p.stopped {
+	n, real := p.Node.(*node.Node)
+	if gathering := real && n.Gathering() && !p.unflushed; !p.stopped && (!gathering || len(p.calls) > 0 || now >= p.flushAt) {
+		if gathering {
+			n.Collecting(now)
+		}
 		p.saved -= wakeCost
 		p.run(now)
 	}

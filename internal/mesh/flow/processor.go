@@ -22,14 +22,16 @@ const (
 	maxShortage = 4
 	// longestSyncSpacing still lets one hand-over keep up with 850 messages a second.
 	longestSyncSpacing = 3 * UsualSyncSpacing
-	// lateMemory is the number of ticks that the average is over.
-	lateMemory = 8
+	// lateMemory is the number of ticks that the average is over, and riseMemory that for a wait which has just grown.
+	lateMemory, riseMemory = 8, 5
 	// starvedFor is how long a node counts as starved, after it was last as short as can be.
 	starvedFor = 10 * time.Second
 	// Meanwhile it grants old messages starvedCredit of its radio, and then twice as much for each recovery.
 	starvedCredit, recovery = 0.007, 1500 * time.Millisecond
-	// That is for a tick that waits fullWait, on a machine that is full. The credit grows as the wait falls.
-	fullWait = 32 * time.Millisecond
+	// That is for a tick that waits fullWait, on a machine that is full. The credit grows by the square as the wait falls, up to mostSpare times.
+	fullWait, mostSpare = 32 * time.Millisecond, 10
+	// It would learn too late that a wave is too much. So in a large cluster that is the most for any node whose timers wait someWait.
+	someWait = 100 * time.Microsecond
 	// In a large cluster, where the waits of many hops add up, it also leaves starvedSpacing between syncs.
 	starvedSpacing = 500 * time.Millisecond
 	// A tick that is over longestWait late was held by a pause, and not by other work.
@@ -49,7 +51,11 @@ type processor struct {
 // NoteLate takes the lateness of one tick. One alone, as after a pause, does not amount to a shortage.
 func (p *processor) NoteLate(now, late time.Duration) {
 	p.late += (min(late, lateMemory*shortAt) - p.late) / lateMemory
-	p.wait += (min(late, longestWait) - p.wait) / (2 * lateMemory)
+	memory := time.Duration(2 * lateMemory)
+	if late > 2*p.wait && p.late >= shortestAt { // a wave of backlog fills a machine within a second
+		memory = riseMemory
+	}
+	p.wait += (min(late, longestWait) - p.wait) / memory
 	if p.late >= shortestAt {
 		p.starvedUntil = now + starvedFor
 	}
@@ -63,11 +69,13 @@ func (f *Flow) ShortOfCPU() bool { return f.starved() && f.rate >= part.BusyRate
 // affordable is the share of the radio that the CPU allows each copy of the old messages. All the nodes that a
 // burst has starved recover together, so they do that by degrees.
 func (f *Flow) affordable() float64 {
-	if f.starvedUntil == 0 {
+	if f.Tree.Wide() && !f.starved() && f.wait >= someWait && mark.On("first-credit") {
+		return starvedCredit * mostSpare
+	} else if f.starvedUntil == 0 {
 		return math.Inf(1)
 	}
 	spare := mark.Or("credit-by-wait", max(float64(fullWait)/float64(max(f.wait, shortestAt)), 1), 1.0)
-	return starvedCredit * spare * math.Exp2(float64(max(f.Now-f.starvedUntil, 0))/float64(recovery))
+	return starvedCredit * min(spare*spare, mostSpare) * math.Exp2(float64(max(f.Now-f.starvedUntil, 0))/float64(recovery))
 }
 
 // frameWait is how long a frame waits for a starved CPU. It comes when the CPU is busiest, and so waits longer than a tick.

@@ -19,24 +19,46 @@ const (
 	// A peak is forgotten over rateMemory. The rate grows by e in slowGrowth while most of it is in use,
 	// and in quickGrowth once the CPU is no longer short.
 	rateMemory, slowGrowth, quickGrowth = 20 * time.Second, 40 * time.Second, 8 * time.Second
+	// The fresh traffic is taken over lastingMemory, so that no stretch of messages that have waited can pass for it.
+	lastingMemory = 6 * time.Second
 	// It offers rateUsed of that, and stops reporting once that is spareTimes the traffic.
 	rateUsed, spareTimes = 0.9, 4
 )
 
 type capacity struct {
-	mostRate float64 // messages a second, or zero if it is not known
-	peakRate float64 // that it has lately taken. The present rate may be low only because status is being refused
+	lastingRate float64 // bytes a second of fresh messages
+	mostRate    float64 // messages a second, or zero if it is not known
+	peakRate    float64 // that it has lately taken. The present rate may be low only because status is being refused
 }
 
-// pressed reports whether the node's CPU may be what holds messages up. A tick that is a little late says so only at a high rate.
+// pressed reports whether the node's CPU may be what holds messages up, and the mesh is to wait for it. As with a radio,
+// it waits for one under the least rate only where that is the only way. To refuse status does not help one that is busy with backlog.
 func (f *Flow) pressed() bool {
-	return f.outrun || f.starved() && f.rate*f.meanBytes >= f.leastWaitedFor()
+	if f.lastingRate >= f.leastWaitedFor() {
+		return f.outrun || f.starved()
+	}
+	return f.outrun && (f.onlyWay() || mark.Off("room-of-only-way")) && (!f.busyWithBacklog() || mark.Off("room-not-for-backlog"))
 }
+
+// onlyWay reports whether some phones have no way round the node. In a large mesh, children that stay with a straggler may only have no better neighbour.
+func (f *Flow) onlyWay() bool {
+	return !f.Leaf() && (f.Tree.Bridges()&f.Tree.Branches() != 0 || f.straggler && !f.Tree.Wide())
+}
+
+// busyWithBacklog reports whether old messages are much of what the node takes, or most of what it sends.
+func (f *Flow) busyWithBacklog() bool {
+	const upkeepUse = 0.01
+	return f.oldRate > f.rate/4 || f.use > 3*max(f.broadcast.Copies(), 1)*f.steadyShare+upkeepUse
+}
+
+// ProcessorRoom is the messages a second to which the node holds the mesh for its CPU's sake, or zero.
+func (f *Flow) ProcessorRoom() float64 { return rateUsed * f.mostRate }
 
 // reportRoom tells admission of a processor that messages must wait for.
 func (f *Flow) reportRoom(elapsed time.Duration) {
 	queued := f.admission.FreshDelay() - f.Tree.Phones().UsualWorst()
 	f.peakRate = max(f.peakRate*math.Exp(-elapsed.Seconds()/rateMemory.Seconds()), f.rate)
+	part.Smooth(&f.lastingRate, f.steadyShare*f.Queue.Rate(), elapsed.Seconds(), lastingMemory.Seconds())
 	grow := func(by time.Duration) { f.mostRate *= math.Exp(elapsed.Seconds() / by.Seconds()) }
 	switch {
 	case f.TooSlow() || mark.Off("processor-room"):
@@ -51,6 +73,6 @@ func (f *Flow) reportRoom(elapsed time.Duration) {
 		grow(slowGrowth)
 	}
 	if f.mostRate > 0 {
-		f.admission.Report(credit.Room{Cause: credit.Processor, Messages: rateUsed * f.mostRate, Queued: max(queued, 0)})
+		f.admission.Report(credit.Room{Cause: credit.Processor, Messages: f.ProcessorRoom(), Queued: max(queued, 0)})
 	}
 }

@@ -37,7 +37,8 @@ const (
 	// It asks for the messages of pulledTime at once, and at least leastPulled. So a round of asking, checking and handing
 	// over comes to take that long, whatever the CPU. A sync of over longestSync is no part of the round.
 	pulledTime, leastPulled, longestSync = 700 * time.Millisecond, 4, 3 * time.Second
-	// Without a hold-up in heldUpFor, or with only backlog to blame, something else makes the round long. It then asks for sparePulled.
+	// Without a hold-up in heldUpFor, with only backlog to blame, or among its like, something else makes the round long.
+	// It then asks for sparePulled.
 	heldUpFor, sparePulled = 2 * time.Second, 128
 	// Pulses come at least relayApart to a relay, leafApart to a leaf, and lazyApart on a leaf's links outside the tree.
 	relayApart, leafApart, lazyApart = wire.GatherStep, 300 * time.Millisecond, wire.MostGathered
@@ -53,6 +54,7 @@ type throttle struct {
 	thrifty          bool          // it is a straggler and a leaf, or soon will be
 	leafAt           time.Duration // when it was last a leaf, or became throttled
 	idleDiskAt       time.Duration
+	behind           link.Set
 }
 
 // gatherings is how far apart one link's pulses are to be, by the wish of each end. Zero is a node that is not throttled.
@@ -135,7 +137,7 @@ func (f *Flow) LimitPulls(syncing bool) {
 		f.Puller.SetMost(0)
 	default:
 		least := mark.Or("spare-pulls", sparePulled, leastPulled)
-		if f.outrun && f.Now < f.heldUpAt+heldUpFor {
+		if f.straggler && f.Now < f.heldUpAt+heldUpFor {
 			least = leastPulled
 		}
 		f.Puller.SetMost(max(int((f.statusRate+f.oldRate)*pulledTime.Seconds()), least))
@@ -186,6 +188,15 @@ func (f *Flow) Defers(s link.Slot, key message.Key) bool {
 	return f.thrifty && key.Kind() == message.Status && f.broadcast.Eager().Has(s) &&
 		f.Puller.Asked(key) == 0 && mark.On("deferred-status")
 }
+
+// TakesSOSAhead reports whether fresh SOS are to be taken before the other records that have come. A thrifty leaf has few of those.
+func (f *Flow) TakesSOSAhead() bool { return f.Throttled() && !f.thrifty && mark.On("sos-ahead") }
+
+// Behind is the links that have brought whole records which the node has yet to act on.
+func (f *Flow) Behind() link.Set { return f.behind }
+
+// SetBehind changes that for one link.
+func (f *Flow) SetBehind(s link.Slot, behind bool) { f.behind.Put(s, behind) }
 
 // takes is the bytes a second that the node can take, by its radio or by its processor.
 func (f *Flow) takes() float64 {

@@ -17,16 +17,17 @@ const (
 
 // place is what a node meets: ten frames a second on each link.
 type place struct {
-	crowd int
-	delay func(frame int) time.Duration
-	told  [links]wire.Timing
-	cpu   time.Duration
+	crowd       int
+	delay       func(frame int) time.Duration
+	told        [links]wire.Timing
+	cpu, unread time.Duration
 }
 
 // listen spends ten seconds there. The neighbours' clocks wrap round meanwhile.
 func (p place) listen(t *testing.T) *medium.Medium {
 	m := medium.New(links, wifi)
 	m.SetProcessorWait(p.cpu)
+	m.SetUnread(p.unread)
 	for frame := range 100 {
 		sent, delay := time.Duration(frame)*100*ms, time.Duration(0)
 		if frame > 0 {
@@ -45,7 +46,7 @@ func (p place) listen(t *testing.T) *medium.Medium {
 
 func waiting(wait time.Duration) place {
 	told := wire.Timing{Wait: wait, LinkWait: wait}
-	return place{60, func(int) time.Duration { return wait }, [links]wire.Timing{told, told, told}, 0}
+	return place{60, func(int) time.Duration { return wait }, [links]wire.Timing{told, told, told}, 0, 0}
 }
 
 func TestPriceRisesWithTheWaitAndOldMessagesYieldFirst(t *testing.T) {
@@ -90,6 +91,20 @@ func TestAWaitForTheProcessorIsNoWaitForAir(t *testing.T) {
 	p.cpu = 60 * ms
 	if m := p.listen(t); m.Spacing() != 0 || m.Crowding() != 0 {
 		t.Errorf("the price is %v, and crowding %.2f", m.Spacing(), m.Crowding())
+	}
+}
+
+func TestFramesThatWereGatheredShowOnlyALongerWait(t *testing.T) {
+	gathered, full := waiting(90*ms), waiting(200*ms)
+	for _, p := range []*place{&gathered, &full} {
+		p.unread, p.told[0].Wait, p.told[1].Wait = 100*ms, 0, 250*ms
+		p.told[2].Wait = 250 * ms // so the node's own figure decides
+	}
+	if m := gathered.listen(t); m.Spacing() != 0 || m.Jam(0) != 0 {
+		t.Errorf("its own wait has the price %v, and jams a link by %v", m.Spacing(), m.Jam(0))
+	}
+	if !full.listen(t).Crowded() {
+		t.Error("a longer wait has no price")
 	}
 }
 

@@ -38,6 +38,8 @@ type Config struct {
 	Ranker catchup.Ranker
 	// Clock, if set, is read for neighbours that ask.
 	Clock Clock
+	// Gathers says that the host can let the radio's events wait. See Node.Gathering.
+	Gathers bool
 	// Entropy gives nonces, and the seed of receipts and of all jitter. It must differ at every start.
 	Entropy io.Reader
 

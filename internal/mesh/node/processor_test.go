@@ -130,3 +130,24 @@ func TestStarvedNodeGrantsMoreTheLessItWaits(t *testing.T) {
 		t.Errorf("backlog gets %.0f bytes a second after a short wait, and %.0f after a long one", little, much)
 	}
 }
+
+func TestNodeThatWaitsAtAllForACoreLimitsAWaveFromItsStart(t *testing.T) {
+	granted := func(apart time.Duration) float64 {
+		r := newRig(t, wifi)
+		parent, from := r.parent(wire.Wide|wire.CaughtUp, 100), r.link(wire.CaughtUp)
+		for ; r.now < 5*time.Second; r.run(step) {
+			r.now += apart - step
+			from.push(r.message(message.Status, 100))
+			from.advertise()
+			parent.advertise()
+		}
+		if r.node.ShortOfCPU() {
+			t.Error("it is short of CPU already")
+		}
+		return wire.DecodeRate(parent.heard.Credit)
+	}
+	// The tick of 100 ms is then on time, and 2 ms late.
+	if prompt, late := granted(2*step), granted(3*step); late > prompt/2 {
+		t.Errorf("backlog gets %.0f bytes a second, and %.0f if the node's timers are a little late", prompt, late)
+	}
+}

@@ -82,6 +82,7 @@ func (trusting) Verify(*message.Message) bool { return true }
 
 // rig is one real node, whose neighbours are puppets.
 type rig struct {
+	gathers bool
 	t       *testing.T
 	node    *node.Node
 	port    radio.Port     // in the place of the rig itself, from the next start
@@ -135,7 +136,8 @@ func (r *rig) start(bitsPerSecond int) {
 	r.disk.Serve(r.origin, 0)
 	var err error
 	r.node, err = node.New(r.now, node.Config{
-		Signer: signer, Port: cmp.Or[radio.Port](r.port, r), Store: &r.disk, Host: r, Ranker: r.ranker,
+		Gathers: r.gathers,
+		Signer:  signer, Port: cmp.Or[radio.Port](r.port, r), Store: &r.disk, Host: r, Ranker: r.ranker,
 		Limits:  radio.Limits{Addr: 100, MaxLinks: 7, FrameBytes: 4096, BeaconBytes: 32, BitsPerSecond: bitsPerSecond, Others: otherMedia},
 		Checker: trusting{}, Expect: r.expect, Entropy: rand.NewChaCha8([32]byte{byte(len(r.puppets)), byte(mark.Shift >> 32)}),
 	})
@@ -219,6 +221,8 @@ func (r *rig) run(period time.Duration) {
 		for flushes := 0; r.node.Flush(r.now) <= r.now; flushes++ {
 			if flushes == 10 {
 				r.t.Fatalf("at %v the node keeps asking to be flushed at once", r.now)
+			} else if r.node.Gathering() {
+				r.node.Collecting(r.now)
 			}
 		}
 	}
@@ -242,10 +246,11 @@ func (r *rig) message(kind message.Kind, bodyBytes int) *message.Message {
 
 // puppet is a neighbour that keeps to the protocol, with no will of its own.
 type puppet struct {
-	ages     map[message.Key]time.Duration // that each message came with
-	unpacker wire.Unpacker
-	rig      *rig
-	id       radio.Link
+	acksNothing bool
+	ages        map[message.Key]time.Duration // that each message came with
+	unpacker    wire.Unpacker
+	rig         *rig
+	id          radio.Link
 
 	flags            wire.AdvertFlags
 	pressure, grants uint8
@@ -379,7 +384,7 @@ func (p *puppet) hear(t wire.Type, payload []byte) (err error) {
 		return p.disk.Append(m)
 	case wire.TypeFlow:
 		switch kind := wire.Flow(payload[0]); {
-		case kind == wire.FlowProbe:
+		case kind == wire.FlowProbe && !p.acksNothing:
 			p.say(wire.TypeFlow, []byte{byte(wire.FlowAck)})
 		case kind == wire.FlowKeep && !p.mute:
 			keys, err = wire.ParseKeys(payload[1:], nil)

@@ -60,6 +60,9 @@ func (n *Node) Checking() bool { return n.catchUp.Checking() }
 // Leaf reports whether the node relays for no other.
 func (n *Node) Leaf() bool { return n.flow.Leaf() }
 
+// ProcessorRoom is the messages a second to which the node holds the mesh for its CPU's sake, or zero.
+func (n *Node) ProcessorRoom() float64 { return n.flow.ProcessorRoom() }
+
 // ShortOfCPU reports whether the node is throttled, or its timers have lately had to wait for a core.
 func (n *Node) ShortOfCPU() bool { return n.flow.ShortOfCPU() }
 

@@ -28,8 +28,18 @@ func (n *Node) RadioAll(now time.Duration, events []radio.Event) {
 	}
 }
 
+// Gathering reports whether the radio's events may wait until the time that Flush returned.
+func (n *Node) Gathering() bool { return n.base.Queue.Gathering() }
+
+// Collecting comes before the events that have waited so.
+func (n *Node) Collecting(now time.Duration) { n.flow.Collecting(now) }
+
 // read acts on the records that a link's next frame completes. more says that another frame has come already.
 func (n *Node) read(s link.Slot, stream []byte, more bool) {
+	if n.flow.Behind().Has(s) || n.flow.TakesSOSAhead() && n.slots[s].greeted {
+		n.putBehind(s, stream, more)
+		return
+	}
 	buffer := n.slots[s].unread
 	mayWait := (n.broadcast.Batched() || n.base.Throttled()) && len(stream) >= radio.MinFrameBytes // tiny frames would each cost a scan
 	if n.slots[s].unread = nil; buffer != nil {

@@ -257,6 +257,25 @@ func TestWindowStaysOpenForAThrottledNeighbourThatAnswersLate(t *testing.T) {
 	}
 }
 
+func TestSOSPassAFullWindowToAThrottledNeighbour(t *testing.T) {
+	r := newRig(t, wifi)
+	from, slow := r.link(wire.Child), r.link(wire.Child)
+	slow.askToGather(wire.GatherStep)
+	r.run(time.Second)
+	slow.acksNothing = true
+	for range 100 {
+		from.push(r.message(message.Status, 1000))
+	}
+	r.run(200 * time.Millisecond)
+	status := slow.held()
+	for range 100 {
+		from.push(r.message(message.SOS, 1000))
+	}
+	if r.run(200 * time.Millisecond); status == 100 || slow.held() < status+45 || slow.held() > status+70 {
+		t.Errorf("with no answer it has got %d status, and then %d SOS", status, slow.held()-status)
+	}
+}
+
 func TestThrottledLeafTakesPushedStatusOnlyAsWordOfIt(t *testing.T) {
 	r, parent, _ := throttledLeaf(t)
 	parent.withholds = true
@@ -270,4 +289,47 @@ func TestThrottledLeafTakesPushedStatusOnlyAsWordOfIt(t *testing.T) {
 	if r.run(20 * time.Second); !r.disk.Has(status.Key) {
 		t.Error("it never fetches the status")
 	}
+}
+
+// throttledRelay is throttled among its like, with a parent and a child.
+func throttledRelay(t *testing.T) (r *rig, parent, child *puppet) {
+	r, parent, lazy := throttledLeaf(t)
+	child = r.link(wire.Child | wire.CaughtUp)
+	for _, p := range []*puppet{parent, child, lazy[0]} {
+		p.askToGather(wire.GatherStep)
+	}
+	r.stumble(parent, 6*time.Second)
+	return r, parent, child
+}
+
+func TestThrottledRelayPassesOnAnSOSBeforeTheStatusThatCameFirst(t *testing.T) {
+	const status = 200
+	r, parent, child := throttledRelay(t)
+	before, sos := r.status(), r.message(message.SOS, 20)
+	for range status {
+		parent.push(r.message(message.Status, 400))
+	}
+	parent.push(sos)
+	parent.act()
+	r.node.Flush(r.now)
+	child.act()
+	if checked := r.status().Received - before.Received; !child.disk.Has(sos.Key) || checked > status/4 {
+		t.Errorf("its child has the SOS (%t), after %d checks", child.disk.Has(sos.Key), checked)
+	}
+	if r.run(step); r.status().Received-before.Received != status+1 || parent.closed {
+		t.Errorf("in the end it has taken %d messages", r.status().Received-before.Received)
+	}
+}
+
+func TestThrottledRelayBansForABadRecordBehindAnSOS(t *testing.T) {
+	r, parent, _ := throttledRelay(t)
+	for range 100 {
+		parent.push(r.message(message.Status, 400))
+	}
+	parent.push(r.message(message.SOS, 20))
+	parent.say(wire.TypeMessage, []byte{0})
+	if r.run(2 * step); !parent.closed {
+		t.Error("the link stays")
+	}
+	must(t, r.node.Check())
 }

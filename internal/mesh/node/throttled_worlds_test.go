@@ -123,6 +123,32 @@ func TestStatusIsSavedAgainOnceAThrottledPhoneHasItsCPU(t *testing.T) {
 	}
 }
 
+// roomOfRelay is what a throttled relay tells of, once its status has come 4 s late for a while, beside some old messages.
+func roomOfRelay(t *testing.T, onlyWay bool, old int) float64 {
+	r, parent, child := throttledRelay(t)
+	if onlyWay {
+		child.amend = func(a *wire.Advert) { a.Exits = 0 }
+	}
+	for round := range 30 {
+		parent.pushAged(20*min(round/5, 1), 4*time.Second)
+		parent.pushAged(old, wire.MaxAge)
+		r.stumble(parent, step)
+	}
+	return r.status().Room
+}
+
+func TestThrottledRelayReportsRoomOnlyAsTheOnlyWay(t *testing.T) {
+	if only, among := roomOfRelay(t, true, 0), roomOfRelay(t, false, 0); only == 0 || among != 0 {
+		t.Errorf("it tells of room for %v bytes a second as the only way, and for %v among its like", only, among)
+	}
+}
+
+func TestRelayThatIsBusyWithBacklogReportsNoRoom(t *testing.T) {
+	if room := roomOfRelay(t, true, 60); room != 0 {
+		t.Errorf("it tells of room for %v bytes a second", room)
+	}
+}
+
 func TestKnownBugSurgeIsLateBehindAThrottledPhoneThatSOSNearlyFill(t *testing.T) {
 	t.Parallel()
 	s := busyRow(0.003, 90)

@@ -23,6 +23,8 @@ const (
 	IdleTick = time.Second
 	// throttledTick is the shortest that a throttled node has.
 	throttledTick = 500 * time.Millisecond
+	// frugalTick is that of one which gathers its events, or is starved in a large cluster. Each tick wakes its neighbours too.
+	frugalTick = 300 * time.Millisecond
 	// upkeepBytes is about an advert and a tick's announcements.
 	upkeepBytes = 150
 	// BusyRate is the messages a second above which a silent link is worth watching for closely.
@@ -87,6 +89,9 @@ func (b *Base) Interval() time.Duration {
 func (b *Base) BusyTick() time.Duration {
 	if b.Throttled() && mark.On("throttled-tick") {
 		return min(max(throttledTick, b.Interval()), IdleTick)
+	}
+	if (b.Queue.Gathering() || b.Queue.Starved() && b.Tree.Wide()) && mark.On("frugal-tick") {
+		return min(max(frugalTick, b.Interval()), IdleTick)
 	}
 	return min(max(ShortestTick, b.Interval()), IdleTick)
 }

@@ -249,8 +249,16 @@ func (q *Queue) SurveyRadio(now time.Duration, links link.Set) {
 	}
 }
 
+// Timing reports whether a train or a survey is under way.
+func (q *Queue) Timing() bool {
+	return q.trainLeft != 0 || q.linked.Where(func(s link.Slot) bool { return q.Path(s).Surveying() }) != 0
+}
+
 // SetStarved says that the node is short of CPU, so that a train would time the wait for that; journal/design/drill.md.
 func (q *Queue) SetStarved(starved bool) { q.starved = starved }
+
+// Starved is what was last set.
+func (q *Queue) Starved() bool { return q.starved }
 
 // Received counts a frame that the radio has brought.
 func (q *Queue) Received(slot link.Slot, bytes int) {

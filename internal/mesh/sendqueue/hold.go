@@ -10,13 +10,25 @@ import (
 // hurry are held in the stream, until the link sends anyway or they are as much as the radio should take at once.
 
 type holding struct {
-	batched link.Set
+	batched   link.Set
+	gathering bool
 
 	held link.Set // links with such records, which are in Queue.unsent only if they have others too
 }
 
 // MayBatch reports whether holding can gain anything. On a slow radio, one message fills a frame.
 func (q *Queue) MayBatch() bool { return !q.slow() }
+
+// SetGathering says whether the node reads its radio only now and then. It then hears late of what has left that.
+func (q *Queue) SetGathering(on bool) { q.gathering = on }
+
+// Gathering is what was last set.
+func (q *Queue) Gathering() bool { return q.gathering }
+
+// AwaitsRadio reports whether some messages may be waiting only for the radio to say that it has room.
+func (q *Queue) AwaitsRadio() bool {
+	return q.waiting.Where(func(s link.Slot) bool { return q.outlets[s].inRadio >= q.rooms[freshStatus] }) != 0
+}
 
 // SetBatched names the links that get the messages of one Flush as one run of full frames, which takes longer on each hop.
 func (q *Queue) SetBatched(links link.Set) { q.batched = links | q.throttledPeers }

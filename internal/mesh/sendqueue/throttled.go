@@ -31,3 +31,11 @@ func (q *Queue) leeway(slot link.Slot) time.Duration {
 	}
 	return 0
 }
+
+// sosPassesWindow reports whether an SOS may go although the link's window is full. A throttled node takes SOS out of turn,
+// but answers probes in theirs, so its window may close on what it has long passed on.
+func (q *Queue) sosPassesWindow(slot link.Slot) bool {
+	const sosBytes = 64 << 10
+	o := &q.outlets[slot]
+	return q.leeway(slot) > 0 && !q.slow() && !o.path.Narrow() && o.window.unacked < o.window.size+sosBytes && mark.On("sos-passes-window")
+}

@@ -79,6 +79,7 @@ type Config[E comparable] struct {
 type Calls interface {
 	radio.Port
 	radio.Rester
+	radio.Gatherer
 	Limits() radio.Limits
 	Flush()
 }
@@ -97,6 +98,7 @@ type Core[E comparable] struct {
 	// turn makes deliveries one at a time, which keeps each link's events in order. Port calls never take it.
 	turn   sync.Mutex
 	events []radio.Event
+	gathering
 
 	mu         sync.Mutex
 	delivering bool

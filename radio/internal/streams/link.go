@@ -32,6 +32,9 @@ type link struct {
 	session
 	conn Conn // nil until the handshake is done
 
+	turns, turnEnds chan struct{} // see Collect
+	ended           chan struct{} // closed by fail
+
 	frames  []byte // sent by the node, and not yet sealed
 	records []byte // sealed, and not yet given to the connection
 	writing bool   // a goroutine is waiting for the connection to take earlier records
@@ -50,6 +53,7 @@ type link struct {
 func (c *Core[E]) add(state linkState) *link {
 	c.lastLink++
 	l := &link{id: c.lastLink, state: state, windowBytes: int64(c.cfg.Limits.WindowBytes())}
+	l.turns, l.turnEnds, l.ended = make(chan struct{}), make(chan struct{}), make(chan struct{})
 	l.ticksLeft.Store(int32(c.cfg.DialTicks))
 	c.links = append(c.links, l)
 	return l
@@ -83,6 +87,7 @@ func (l *link) fail() {
 		return
 	}
 	l.state = failed
+	close(l.ended)
 	if l.cancelDial != nil {
 		l.cancelDial()
 	}
@@ -236,16 +241,11 @@ func (c *Core[E]) write(l *link) {
 	})
 }
 
-// Read takes any byte as a sign of life, since a slow path can need seconds for one record.
-func (l *link) Read(buffer []byte) (int, error) {
-	n, err := l.conn.Read(buffer)
-	l.ticksLeft.Store(deadTicks)
-	return n, err
-}
-
 // read delivers a link's frames until the link ends. All the records of one read share a delivery.
 func (c *Core[E]) read(l *link) {
-	in := bufio.NewReaderSize(l, readBytes)
+	source := &reader{link: l, gathering: &c.gathering}
+	defer source.endTurn()
+	in := bufio.NewReaderSize(source, readBytes)
 	var frames [][]byte
 	for {
 		frames = frames[:0]

@@ -34,13 +34,17 @@ const shortReadEmpties = runtime.GOOS == "linux"
 
 // Radio is the node's end. It implements radio.Radio.
 type Radio struct {
-	file       *os.File // of events
+	eventsFD   int
 	callsFD    int
-	raw        syscall.RawConn
 	limits     radio.Limits
 	clockError atomic.Int64
 	lost       func()
 
+	deliver   func([]radio.Event)
+	gathering atomic.Bool
+	resume    chan struct{} // gathering has ended, or the radio has stopped
+
+	reading   sync.Mutex
 	in        []byte // read and not yet delivered
 	events    []radio.Event
 	sightings []radio.Sighting // of the scan that is arriving
@@ -52,7 +56,8 @@ type Radio struct {
 
 	writer  sync.WaitGroup
 	mu      sync.Mutex
-	backlog []byte // what a full pipe would not take; radio.QueueBytes a link bounds it
+	watched *os.File // a copy of eventsFD, which Go's poller has unless the node is gathering
+	backlog []byte   // what a full pipe would not take; radio.QueueBytes a link bounds it
 }
 
 // Open takes over the pipes, and waits for the drill's greeting. It calls lost if the drill goes away.
@@ -66,9 +71,8 @@ func Open(eventsFD, callsFD int, lost func()) (*Radio, error) {
 			return nil, err
 		}
 	}
-	r := &Radio{file: os.NewFile(uintptr(eventsFD), "drill radio"), callsFD: callsFD, lost: lost, in: make([]byte, 0, BufferBytes)}
-	var err error
-	if r.raw, err = r.file.SyscallConn(); err != nil {
+	r := &Radio{eventsFD: eventsFD, callsFD: callsFD, lost: lost, in: make([]byte, 0, BufferBytes), resume: make(chan struct{}, 1)}
+	if err := r.watch(); err != nil {
 		return nil, err
 	}
 	if err := r.greet(); err != nil {
@@ -82,7 +86,7 @@ func (r *Radio) greet() error {
 	for {
 		record, rest, ok := Cut(r.in)
 		if !ok {
-			n, err := r.file.Read(r.in[len(r.in):cap(r.in)])
+			n, err := r.watched.Read(r.in[len(r.in):cap(r.in)])
 			if err != nil {
 				return err
 			}
@@ -107,10 +111,16 @@ func (r *Radio) Limits() radio.Limits { return r.limits }
 
 // Start implements radio.Radio.
 func (r *Radio) Start(deliver func([]radio.Event)) error {
+	r.deliver = deliver
 	r.reader.Go(func() {
-		r.deliverAll(deliver)
-		// The whole life of the radio is one Read, whose callback runs each time that bytes arrive.
-		_ = r.raw.Read(func(fd uintptr) (done bool) { return !r.readAll(int(fd), deliver) })
+		for r.follow() {
+			for r.gathering.Load() && !r.stopped.Load() {
+				<-r.resume
+			}
+			if r.watch() != nil {
+				break
+			}
+		}
 		if !r.stopped.Load() {
 			r.lost()
 		}
@@ -118,29 +128,78 @@ func (r *Radio) Start(deliver func([]radio.Event)) error {
 	return nil
 }
 
-// readAll empties the pipe, and reports whether it is still open.
-func (r *Radio) readAll(fd int, deliver func([]radio.Event)) bool {
-	for {
-		room := r.in[len(r.in):cap(r.in)]
-		n, err := socket.ReadNow(fd, room)
-		if n <= 0 {
-			return errors.Is(err, syscall.EAGAIN)
-		}
-		r.in = r.in[:len(r.in)+n]
-		r.deliverAll(deliver)
-		if n < len(room) && shortReadEmpties {
-			return true
+// watch has the system wake the node whenever bytes arrive.
+func (r *Radio) watch() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.stopped.Load() {
+		return os.ErrClosed
+	}
+	fd, err := unix.FcntlInt(uintptr(r.eventsFD), unix.F_DUPFD_CLOEXEC, 0)
+	if err == nil {
+		r.watched = os.NewFile(uintptr(fd), "drill radio")
+	}
+	return err
+}
+
+// follow delivers events as they come, until the node begins to gather them. It reports whether the pipe is still open.
+func (r *Radio) follow() (open bool) {
+	defer r.watched.Close()
+	raw, err := r.watched.SyscallConn()
+	// All of that time is one Read, whose callback runs each time that bytes arrive.
+	return err == nil && raw.Read(func(uintptr) (done bool) {
+		open = r.readAll()
+		return !open || r.gathering.Load()
+	}) == nil && open
+}
+
+// Gather implements radio.Gatherer.
+func (r *Radio) Gather(on bool) {
+	if r.gathering.Store(on); !on {
+		select {
+		case r.resume <- struct{}{}:
+		default:
 		}
 	}
 }
 
-func (r *Radio) deliverAll(deliver func([]radio.Event)) {
+// Collect implements radio.Gatherer.
+func (r *Radio) Collect() {
+	if !r.readAll() {
+		r.Gather(false) // so that the reader finds the end
+	}
+}
+
+// readAll empties the pipe, and reports whether it is still open.
+func (r *Radio) readAll() bool {
+	r.reading.Lock()
+	defer r.reading.Unlock()
+	if r.stopped.Load() {
+		return false
+	}
+	r.deliverAll() // what came with the greeting
+	for !r.stopped.Load() {
+		room := r.in[len(r.in):cap(r.in)]
+		n, err := socket.ReadNow(r.eventsFD, room)
+		if n <= 0 {
+			return errors.Is(err, syscall.EAGAIN)
+		}
+		r.in = r.in[:len(r.in)+n]
+		r.deliverAll()
+		if n < len(room) && shortReadEmpties {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Radio) deliverAll() {
 	record, rest, ok := Cut(r.in)
 	for ; ok; record, rest, ok = Cut(rest) {
 		r.take(record)
 	}
 	if len(r.events) > 0 {
-		deliver(r.events)
+		r.deliver(r.events)
 		r.events = r.events[:0]
 	}
 	r.in = append(r.in[:0], rest...)
@@ -249,9 +308,13 @@ func (r *Radio) writeBacklog() {
 func (r *Radio) Stop() error {
 	r.mu.Lock()
 	r.stopped.Store(true)
+	watched := r.watched
 	r.mu.Unlock()
-	err := r.file.Close()
+	_ = watched.Close() // the reader may have done so
+	r.Gather(false)
 	r.reader.Wait()
 	r.writer.Wait()
-	return errors.Join(err, syscall.Close(r.callsFD))
+	r.reading.Lock()
+	defer r.reading.Unlock()
+	return errors.Join(syscall.Close(r.eventsFD), syscall.Close(r.callsFD))
 }

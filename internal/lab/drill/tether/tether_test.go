@@ -77,6 +77,43 @@ func TestEventsSurviveAnySplit(t *testing.T) {
 	<-lost
 }
 
+func TestGatheredEventsWaitToBeCollected(t *testing.T) {
+	node, drill, _, lost := open(t)
+	got := make(chan int, 1)
+	check(t, node.Start(func(events []radio.Event) { got <- len(events) }))
+	send := func() {
+		_, err := drill.Write(AppendEvent(nil, &radio.Event{Kind: radio.Drained, Link: 4, Bytes: 99}))
+		check(t, err)
+	}
+	watched := func() bool {
+		node.mu.Lock()
+		defer node.mu.Unlock()
+		_, err := node.watched.Stat()
+		return err == nil
+	}
+	for range 2 {
+		for node.Gather(true); watched(); <-got { // the reader finds out at its next event
+			send()
+			time.Sleep(time.Millisecond)
+			node.Collect()
+		}
+		for range 3 {
+			send()
+			time.Sleep(time.Millisecond)
+		}
+		if node.Collect(); <-got != 3 {
+			t.Error("they did not come together")
+		}
+		send()
+		node.Gather(false)
+		<-got
+	}
+	node.Gather(true)
+	check(t, drill.Close())
+	node.Collect()
+	<-lost
+}
+
 func TestAFullPipeNeitherBlocksNorReorders(t *testing.T) {
 	node, _, drill, _ := open(t)
 	var want []byte
