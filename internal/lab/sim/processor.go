@@ -88,8 +88,8 @@ func (p *processor) Flush(now time.Duration) time.Duration {
 	if p.stopped && p.saved >= slice {
 		p.stopped, p.saved = false, p.saved-stopCost
 	}
-	n, real := p.Node.(*node.Node)
-	if gathering := real && n.Gathering() && !p.unflushed; !p.stopped && (!gathering || len(p.calls) > 0 || now >= p.flushAt) {
+	n, isNode := p.Node.(*node.Node)
+	if gathering := isNode && n.Gathering() && !p.unflushed; !p.stopped && (!gathering || len(p.calls) > 0 || now >= p.flushAt) {
 		if gathering {
 			n.Collecting(now)
 		}

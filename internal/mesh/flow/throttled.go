@@ -53,6 +53,7 @@ type throttle struct {
 	straggler        bool
 	thrifty          bool          // it is a straggler and a leaf, or soon will be
 	leafAt           time.Duration // when it was last a leaf, or became throttled
+	syncedAt         time.Duration
 	idleDiskAt       time.Duration
 	behind           link.Set
 }
@@ -143,6 +144,9 @@ func (f *Flow) LimitPulls(syncing bool) {
 		f.Puller.SetMost(max(int((f.statusRate+f.oldRate)*pulledTime.Seconds()), least))
 	}
 }
+
+// DiskHangs reports whether one sync has lasted for so long that the CPU is not to blame.
+func (f *Flow) DiskHangs() bool { return f.Now >= max(f.idleDiskAt, f.syncedAt)+longestSync }
 
 // AskForGathering follows any change to the tree, and tells each neighbour how far apart its pulses are to be.
 func (f *Flow) AskForGathering() {

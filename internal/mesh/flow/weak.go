@@ -40,7 +40,7 @@ func (f *Flow) NoteFrozen() {
 }
 
 // NoteSynced takes the end of a sync.
-func (f *Flow) NoteSynced() { f.syncTook = 0 }
+func (f *Flow) NoteSynced() { f.syncTook, f.syncedAt = 0, f.Now }
 
 // ReviewWeakness follows the disk and the battery, at a tick. It does not blame the disk for time that the node itself has lost.
 func (f *Flow) ReviewWeakness(elapsed time.Duration, syncing bool) {

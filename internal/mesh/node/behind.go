@@ -1,6 +1,9 @@
 package node
 
-import "floodlight.example/floodlight/internal/mesh/link"
+import (
+	"floodlight.example/floodlight/internal/mesh/link"
+	"floodlight.example/floodlight/internal/support/mark"
+)
 
 // A throttled relay has most of a second's work in each link, and an SOS would wait for that at every hop. So it reads on,
 // takes the SOS out of turn, and works through the rest in slices. Probes are answered in their turn, so windows still hold.
@@ -37,6 +40,12 @@ func (n *Node) putBehind(s link.Slot, frame []byte, more bool) {
 	}
 }
 
+// readsOn reports whether a slice is due. The application gets messages in order, so while it is behind, each that is
+// taken would put off the next SOS. A disk that hangs holds up no slice for long.
+func (n *Node) readsOn() bool {
+	return n.flow.Behind() != 0 && (!n.keeper.Outpaced() || n.flow.DiskHangs() || mark.Off("slices-give-way"))
+}
+
 // readBehind acts on one slice of each link that is behind.
 func (n *Node) readBehind() {
 	for s := range n.flow.Behind().All() {
@@ -57,7 +66,7 @@ func (n *Node) readSlice(s link.Slot, most int) {
 		return
 	}
 	n.flow.SetBehind(s, len(slice) < len(waiting))
-	if *buffer, l.seen = append(waiting[:0], waiting[done:]...), max(l.seen-done, 0); len(*buffer) == 0 {
+	if *buffer, l.seen = waiting[:copy(waiting, waiting[done:])], max(l.seen-done, 0); len(*buffer) == 0 {
 		l.unread = nil
 		unreadBuffers.Put(buffer)
 	}
