@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -132,10 +133,10 @@ func printGateway(table io.Writer, g *gatewayhost.Status) {
 	}
 	queue := "nothing waits"
 	if g.Waiting > 0 {
-		queue = fmt.Sprintf("%d packets wait, for about %v", g.Waiting, time.Duration(g.WaitS)*time.Second)
+		queue = fmt.Sprintf("%s to send, in about %v", english.Plural(g.Waiting, "packet", ""), time.Duration(g.WaitS)*time.Second)
 	}
 	if g.Lacking > 0 {
-		queue += fmt.Sprintf("; %d are still to come", g.Lacking)
+		queue += "; other gateways last had " + english.Plural(g.Lacking, "packet", "") + " that this one lacks"
 	}
 	fmt.Fprintf(table, "gateway\t%s; channel %.1f%% busy, %.1f%% with this modem; %s\n", oneLine(g.Modem), 100*g.Load, 100*g.Sending, queue)
 	for _, n := range g.Heard {

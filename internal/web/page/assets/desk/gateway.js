@@ -33,5 +33,5 @@ export function gatewayEntries(gateway) {
     ...heard.map(({ name, quality, quiet_s }) => make("p", "hint", make("bdi", "", name), ` · heard ${say.ago(quiet_s)} · ${percent(quality)} gets through`)))))];
 }
 
-/** @type {(gateway?: Gateway) => {keys: string[], text: string}[]} */
-export const gatewayAlarms = (gateway) => (gateway?.fault ? [{ keys: ["gateway"], text: `The radio gateway carries nothing: ${gateway.fault}` }] : []);
+/** @type {(gateway?: Gateway) => {keys: string[], title: string, text: string}[]} */
+export const gatewayAlarms = (gateway) => (gateway?.fault ? [{ keys: ["gateway"], title: "The radio gateway has a fault", text: `The radio gateway carries nothing: ${gateway.fault}` }] : []);
