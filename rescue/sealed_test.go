@@ -327,3 +327,26 @@ func TestACrewWithASlowDiskAsksForTheKeyWithinSeconds(t *testing.T) {
 		})
 	})
 }
+
+func TestACallIsSealedAsHerFormSaidAtANodeThatHasLostTheKey(t *testing.T) {
+	inSealingParish(t, func(p *parish) {
+		in := private
+		in.SealTo, in.HidePlace = p.desk.Index.County().SealTo(), new(true)
+		for _, wiped := range []*member{p.add(), p.stranger()} { // the second has no list of keys either
+			wiped.reach(false)
+			id := wiped.calls("~ann", in, "key")
+			wiped.say("~ann", id, call.Intent{Act: call.Update, Private: "insulin", SealTo: in.SealTo})
+			wiped.reach(true)
+			p.settle()
+			if wiped.calls("~ann", in, "key") != id {
+				t.Error("a retry is another call")
+			}
+			p.wantReaders("later", id, map[string]*member{"she": wiped, "the desk": p.desk}, nil)
+		}
+		p.wantHidden("38.31", marker, "Ann Lee", "attic", "38.314", "insulin")
+		in.SealTo = "none"
+		if _, err := p.desk.Writer.Call(p.t.Context(), speaker(""), in, ""); !errors.Is(err, call.ErrMalformed) {
+			t.Errorf("a key that is none gives %v", err)
+		}
+	})
+}

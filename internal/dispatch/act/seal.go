@@ -8,6 +8,7 @@ import (
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
+	"floodlight.example/floodlight/internal/dispatch/index"
 	"floodlight.example/floodlight/internal/dispatch/seal"
 )
 
@@ -19,9 +20,17 @@ func (w *Writer) opened(in call.Intent, was *call.Call, key string) (call.Intent
 	return in, false
 }
 
-// toSend is opened if the node knows a county's key, and otherwise all of the intent.
+// officesFor gives the keys that the node knows, or else those by which her form has promised to seal.
+func officesFor(county index.County, in call.Intent) []seal.Public {
+	if len(county.Keys) == 0 {
+		return in.SealTo.Keys()
+	}
+	return county.Publics()
+}
+
+// toSend is opened if there is a county's key, and otherwise all of the intent.
 func (w *Writer) toSend(in call.Intent, was *call.Call, key string) call.Intent {
-	if len(w.index.County().Keys) > 0 {
+	if officesFor(w.index.County(), in) != nil {
 		in, _ = w.opened(in, was, key)
 	}
 	return in
@@ -30,13 +39,13 @@ func (w *Writer) toSend(in call.Intent, was *call.Call, key string) call.Intent 
 // waysToCall has toSend first. The node may have learnt or lost the county's key since an earlier try, which then went the other way.
 func (w *Writer) waysToCall(in call.Intent, key string) []call.Intent {
 	county := w.index.County()
-	if !county.Trusted {
+	if !county.Trusted && in.SealTo == "" {
 		return []call.Intent{in}
 	}
 	switch open, seals := w.opened(in, nil, key); {
 	case !seals:
 		return []call.Intent{in}
-	case len(county.Keys) == 0:
+	case officesFor(county, in) == nil:
 		return []call.Intent{in, open}
 	default:
 		return []call.Intent{open, in}
@@ -76,7 +85,7 @@ func (w *Writer) piecesOf(saved call.Post, in call.Intent, old *call.Call, posts
 	if held {
 		secret, held = w.index.Secret(of.Origin)
 	}
-	offices := w.index.County().Publics()
+	offices := officesFor(w.index.County(), in)
 	if !held || offices == nil {
 		return nil, errors.New("the node cannot find its key, or the county's")
 	}

@@ -54,6 +54,8 @@ type Intent struct {
 	Private   string   `json:"private,omitzero"`
 	Words     Audience `json:"words,omitzero"`
 	HidePlace *bool    `json:"hide_place,omitzero"`
+	// SealTo has the county's keys as her form knew them. They are used if the node has none, as after a wipe.
+	SealTo Offices `json:"seal_to,omitzero"`
 
 	Crew Crew   `json:"crew,omitzero"` // for Assign and Unassign
 	Into string `json:"into,omitzero"` // for Join: the other call's id, or for a node its code
@@ -173,9 +175,9 @@ func OnceOf(key string, about floodlight.ID, in Intent) string {
 	if key == "" {
 		return ""
 	}
-	in = in.Whole()            // a try is the same whether or not it is sealed
-	in.Version = ""            // an app may have read the call again before it retries
-	doc, _ := json.Marshal(in) // what cannot be encoded is refused anyway
+	in = in.Whole()                // a try is the same whether or not it is sealed
+	in.Version, in.SealTo = "", "" // an app may have read them again before it retries
+	doc, _ := json.Marshal(in)     // what cannot be encoded is refused anyway
 	return digest(string(about[:]) + string(doc) + key)[:onceLetters]
 }
 

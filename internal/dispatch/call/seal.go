@@ -34,6 +34,29 @@ const (
 	ForCounty Audience = "sealed"
 )
 
+// Offices is the public keys of some, as text.
+type Offices string
+
+// OfficesOf leaves out those that no piece has room for.
+func OfficesOf(keys []seal.Public) Offices {
+	var all []byte
+	for _, key := range keys[:min(len(keys), mostOffices)] {
+		all = append(all, key[:]...)
+	}
+	return Offices(base64.RawURLEncoding.EncodeToString(all))
+}
+
+// Keys is nil unless the text is from OfficesOf.
+func (o Offices) Keys() (keys []seal.Public) {
+	const size = len(seal.Public{})
+	if all, err := base64.RawURLEncoding.DecodeString(string(o)); err == nil && len(all)%size == 0 && len(all) <= mostOffices*size {
+		for key := range slices.Chunk(all, size) {
+			keys = append(keys, seal.Public(key))
+		}
+	}
+	return keys
+}
+
 // Limits of what is always sealed.
 const (
 	MaxPhoneBytes   = 80
@@ -53,6 +76,8 @@ func (in Intent) checkPrivate() error {
 	switch {
 	case in.Words != "" && in.Words != ForAll && in.Words != ForCounty:
 		return fmt.Errorf("%w: words are %s or %s", ErrMalformed, ForAll, ForCounty)
+	case in.SealTo != "" && in.SealTo.Keys() == nil:
+		return fmt.Errorf("%w: seal_to is not as a node gave it", ErrMalformed)
 	case len(in.Phone) > MaxPhoneBytes || len(in.Private) > MaxPrivateBytes:
 		return fmt.Errorf("%w: a telephone number has at most %d bytes, and the private details %d", ErrMalformed, MaxPhoneBytes, MaxPrivateBytes)
 	}

@@ -62,6 +62,9 @@ func (c County) Publics() (all []seal.Public) {
 	return all
 }
 
+// SealTo is for a call.Intent.
+func (c County) SealTo() call.Offices { return call.OfficesOf(c.Publics()) }
+
 // County waits only a moment for history, and then answers with what it has.
 func (x *Index) County() County {
 	w := &x.county

@@ -351,6 +351,7 @@ paths:
                   private: { type: string, description: "Likewise, up to 1,000 bytes." }
                   words: { type: string, enum: [open, sealed], description: "Who reads the text. By default a caller's is sealed, unless a life is in danger or she has given no place. A helper's is, if the node can read the call's sealed part." }
                   hide_place: { type: boolean, description: "Leave open only a square of about a kilometre. By default her place is as hidden as it was." }
+                  seal_to: { type: string, description: "As /v1/enrolment gave it when her form said that the call would be sealed. It is used if the node has lost the county's key since." }
                   device: { type: string, maxLength: 64, description: "Tells apart the phones of one node. Without it the node itself speaks." }
                 for_other: { type: boolean, description: It is for someone other than its sender. }
                 exercise: { type: string, description: "The id of an exercise, which makes the call practice." }
@@ -1713,6 +1714,7 @@ components:
         taken: { type: integer, description: "The open calls that a volunteer, or the crews of a sheet, have taken with no assignment." }
         keyed: { type: integer, description: "The calls whose keys they have been given for that, in the last hour." }
         sealed_for: { type: array, items: { type: string }, description: "Only in a node's own. The offices to which its calls are sealed. With none, all is public." }
+        seal_to: { type: string, description: "Their public keys, to give back with a call." }
         may_enrol: { type: array, items: *role, description: "Only in a node's own. The roles that it can give." }
     JobCall:
       type: object

@@ -16,7 +16,8 @@ func (s *server) enrolment(w http.ResponseWriter, r *http.Request) error {
 	}
 	var doc schema.Enrolment
 	err := s.readCalls(r.Context(), func(v *index.View) { doc = desk.Enrolment(v) })
-	doc.SealedFor = s.calls.County().Offices()
+	county := s.calls.County()
+	doc.SealedFor, doc.SealTo = county.Offices(), county.SealTo()
 	return answerIf(w, &doc, err)
 }
 

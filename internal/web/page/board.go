@@ -35,10 +35,11 @@ type board struct {
 	MeshFull    bool     `json:"mesh_full"`
 	DiskFull    bool     `json:"disk_full"`
 
-	SealedFor    []string   `json:"sealed_for,omitempty"`   // the offices to which a call from here would be sealed
-	KeylessDesks int        `json:"keyless_desks,omitzero"` // for an office: its desks that have not been given the key in use
-	Enrolment    *enrolment `json:"enrolment,omitzero"`
-	Thread       *thread    `json:"thread,omitzero"`
+	SealedFor    []string     `json:"sealed_for,omitempty"`   // the offices to which a call from here would be sealed
+	SealTo       call.Offices `json:"seal_to,omitzero"`       // their keys
+	KeylessDesks int          `json:"keyless_desks,omitzero"` // for an office: its desks that have not been given the key in use
+	Enrolment    *enrolment   `json:"enrolment,omitzero"`
+	Thread       *thread      `json:"thread,omitzero"`
 
 	OtherRelease    bool `json:"other_release,omitzero"` // a node in range cannot link, for its version of the protocol
 	Rationed        bool `json:"rationed,omitzero"`
@@ -168,7 +169,7 @@ func newBoard(node Node, v *index.View, official *notice.Board, req request) *bo
 	}
 	b.Notices, b.NoticesDigest = r.notices(official, status)
 	b.Heard, b.OwnCheckIns, b.Enrolment = r.heard(), r.ownCheckIns(), r.enrolment()
-	b.SealedFor, b.Thread = req.county.Offices(), r.thread()
+	b.SealedFor, b.SealTo, b.Thread = req.county.Offices(), req.county.SealTo(), r.thread()
 	if key, seals := req.county.Keys[office]; seals && !v.Reading() {
 		for desk, name := range v.Reader().Trust {
 			if name == office && !v.HasBeenGiven(call.HolderOf(desk[:]), key.Public) {

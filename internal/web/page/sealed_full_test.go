@@ -5,6 +5,7 @@ package page_test
 import (
 	"io"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
 
@@ -241,4 +242,28 @@ func TestADeskAndACutOffCrewReadHerBoxAndAVolunteerOnlyItsJob(t *testing.T) {
 			crew.See("main", "in the stork")
 		})
 	}
+}
+
+func TestACallThatWaitsWhileItsNodeIsWipedIsStillSealed(t *testing.T) {
+	v, desk := newDesk(t)
+	school := v.laptop("school", roll.Setting{Name: "School", Kind: roll.Shelter})
+	trustAll([]*phone{school}, desk)
+	desk.keepKeys()
+	v.Connect("desk", "school")
+	her := school.open(browsertest.Phone)
+	view(her, "help")
+	her.Fill("#position", "38.31415, -76.42123")
+	her.See("#details .who-reads", "Only County EOC")
+	her.Fill("#sos-text-private", "The key is under the heron")
+	v.Cut("desk", "school")
+	school.refusePosts(http.StatusServiceUnavailable)
+	pressSOS(her)
+	her.See("#outbox", "Do not send")
+	school.restart(v.Mesh, "school", os.RemoveAll)
+	her.See("#own", "under the heron")
+	if all := school.fetch("/v1/messages", ""); strings.Contains(all, "heron") || !strings.Contains(all, "38.314") {
+		t.Errorf("the mesh carries %s", all)
+	}
+	v.Connect("desk", "school")
+	desk.openDesk(laptop).See("main", "under the heron")
 }

@@ -6,8 +6,9 @@ import "floodlight.example/floodlight/internal/dispatch/call"
 type Enrolment struct {
 	Code call.Holder `json:"code"`
 	call.Standing
-	MayEnrol  []call.Role `json:"may_enrol,omitzero"`   // the roles that it can give
-	SealedFor []string    `json:"sealed_for,omitempty"` // the offices to which its calls are sealed
+	MayEnrol  []call.Role  `json:"may_enrol,omitzero"`   // the roles that it can give
+	SealedFor []string     `json:"sealed_for,omitempty"` // the offices to which its calls are sealed
+	SealTo    call.Offices `json:"seal_to,omitzero"`     // their keys, for a call
 }
 
 // Member is a node that has been enrolled or revoked.

@@ -129,6 +129,7 @@ import { randomName, Stored } from "./storage.js";
  * @property {Enrolment} [enrolment]
  * @property {import("./thread.js").Thread} [thread] the reader's with the desk
  * @property {string[]} [sealed_for]
+ * @property {string} [seal_to]
  * @property {number} [keyless_desks]
  * @property {boolean} [map] the node has one
  * @property {{id: string, by: string, left_s: number}} [exercise]
@@ -334,12 +335,12 @@ export const requestNews = (news, attempt) => ask(`/page/news?after=${news}`, {}
  * @param {AbortController} attempt takes back a status that is waiting
  * @returns {Promise<Answer<Saved>>}
  */
-export async function requestSave({ type, text, call, intent, privacy, exercise, key, raw }, attempt) {
+export async function requestSave({ type, text, call, intent, privacy, sealTo, exercise, key, raw }, attempt) {
   const headers = { "Idempotency-Key": key };
   if (type === "off") return ask("/v1/crews", post({ ...intent, device }), patienceMs, attempt);
   if (type === "safe") return ask(call ? `/v1/safe/${call}/withdraw` : "/v1/safe", post({ text: text || undefined, ...intent, device }, headers), statusPatienceMs, attempt);
   if (type !== "status" && !raw) {
-    const body = { text, ...intent, ...privacy, device, exercise: call ? undefined : exercise };
+    const body = { text, ...intent, ...privacy, seal_to: sealTo || undefined, device, exercise: call ? undefined : exercise };
     return ask(call ? `/v1/calls/${call}/acts` : "/v1/calls", post(body, headers), patienceMs, attempt);
   }
   const body = { kind: type === "status" ? "status" : "sos", ...(raw ? { text: raw } : { text, name: intent.name, device }) };

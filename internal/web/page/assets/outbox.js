@@ -4,6 +4,7 @@
 import { inWords } from "./details.js";
 import { announce, button, find, growLightly, keyed, make, patch, steadily } from "./dom.js";
 import { request, requestSave } from "./node.js";
+import { officeKeys } from "./privacy.js";
 import { addToDraft, fillDrafts, randomName, Shelf } from "./storage.js";
 import { upgradeStorage } from "./upgrade.js";
 import { say } from "./words.js";
@@ -41,6 +42,7 @@ import { say } from "./words.js";
  * @property {string} key
  * @property {number} turn its place in the outbox
  * @property {number} unanswered tries that the node may have saved
+ * @property {string} [sealTo] the county's keys, as they were when it was written
  * @property {boolean} [found] the node has its call, so a 404 is about the crew or the other call that it names
  * @property {string} [trouble] why the last try failed
  *
@@ -103,19 +105,19 @@ export class Outbox {
   send(letter, agreed) {
     const earlier = this.#hooks.resume?.(letter);
     const { key = agreed ?? randomName(), unanswered = 0 } = earlier ?? {};
-    this.#stored.put(key, { ...letter, key, unanswered, resumed: Boolean(earlier), turn: (this.pending.pop()?.turn ?? 0) + 1 });
+    this.#stored.put(key, { ...letter, key, sealTo: officeKeys.get(), unanswered, resumed: Boolean(earlier), turn: (this.pending.pop()?.turn ?? 0) + 1 });
     this.resume();
   }
 
   /**
    * Adds a letter that follows from another, in its place in the queue. Every tab adds the same.
-   * @param {Pick<Pending, "key" | "turn">} cause
+   * @param {Pick<Pending, "key" | "turn" | "sealTo">} cause
    * @param {string} name tells it from the others that do
    * @param {Letter} letter
    */
   add(cause, name, letter) {
     const key = `${cause.key}-${name}`;
-    if (!this.#find(key)) this.#stored.put(key, { ...letter, key, turn: cause.turn, unanswered: 0 });
+    if (!this.#find(key)) this.#stored.put(key, { ...letter, key, sealTo: cause.sealTo || officeKeys.get(), turn: cause.turn, unanswered: 0 });
     queueMicrotask(() => this.resume());
   }
 

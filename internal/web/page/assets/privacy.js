@@ -11,12 +11,15 @@ import { say } from "./words.js";
 
 /** The offices to which the node last said that it would seal a call. */
 const offices = new Stored("sealed-for", /** @type {string[]} */ ([]));
+/** Their keys. A message takes them along, since the node may have been wiped by the time that it is delivered. */
+export const officeKeys = new Stored("seal-to", "");
 const sealedLine = /^\[sealed\]$/gm;
 
 export const isSealing = () => offices.get().length > 0;
 
 /** @param {Board} board */
-export function noteSealing({ sealed_for = [] }) {
+export function noteSealing({ sealed_for = [], seal_to = "" }) {
+  if (seal_to !== officeKeys.get()) officeKeys.set(seal_to);
   if (JSON.stringify(sealed_for) !== JSON.stringify(offices.get())) offices.set(sealed_for);
 }
 
