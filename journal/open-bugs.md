@@ -20,7 +20,6 @@ The testers were models, and so were the authors.
 | If a node with no reserve left stops just after an SOS has taken the last room on a full disk, its inbox can be shut until a resume | `TestKnownBugStopWhileALogIsInMemoryShutsTheInbox` | [Notes](bugs/stop-while-log-in-memory.md). With any reserve to speak of, the keys are now written first. |
 | While a disk has no inodes, `cp` of a running node can miss its own messages, if it takes over a minute or the node needs new files meanwhile | `TestKnownBugCopyMissesOwnMessagesWhoseInodesAreNeeded`; the store's model excuses it | [Notes](bugs/copy-misses-packed-files.md). One file of own messages for many segments would need no new inode. |
 | `cp` of a running node whose own messages crowd its limit can miss some of them, if it takes over a minute or the node needs room meanwhile | `TestKnownBugCopyMissesOwnMessagesWhosePackedFilesAreInTheWay` | [Notes](bugs/copy-of-a-crowded-folder.md). The same file of own messages for many segments would mend it. |
-| A restore onto a running copy that was never started can leave out an own message that was sent during that copy | `TestKnownBugOwnMessageThatOnlyARunningCopysLongerLogHasIsLeftOut` | [Traced, and no fix tried](bugs/last-lives.md). |
 | A disk with no inodes refuses an SOS while only logs with no keys could go. Several faults at once on a full disk can refuse one too, or hold it up | `TestKnownBugLogWithNoKeysKeepsAnSOSOutOfADiskWithNoInodes`, `TestKnownBugSOSWaitsForALogThatADeadSectorKeeps`; no test for the rest | [Traced in part, and no fix tried](bugs/last-lives.md). [The second](design/store-model.md#fresh-lives) is a pinned life. |
 | While no `sent` file can be read, they take a tiny folder past its limit in blocks, for five seconds | `TestKnownBugFilesOfSendersPileUpWhileNoneCanBeRead` | [Fixed for one dead file](bugs/dead-file-of-senders.md). |
 | A folder of 100 KB can pass its limit for a moment, by up to 7 KB: at a start after its seals have failed, or in a burst of own sends | `TestKnownBugTinyFolderPassesItsLimitAtAStartAfterFailedSeals`, `TestKnownBugTinyFolderPassesItsLimitInABurstOfOwnSends`, and in blocks `TestKnownBugTinyFolderTakesOneBlockTooMany` | [Pinned lives of the model](design/store-model.md#lives-after-the-release), which direct trials did not match. Not traced. |

@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"syscall"
 	"testing"
 	"testing/synctest"
 
@@ -9,6 +10,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/storetest"
+	"floodlight.example/floodlight/internal/store/vfs/memfs"
 )
 
 func TestLostFirstBatchIsHandedOverThoughItsLogWasAway(t *testing.T) {
@@ -96,5 +98,34 @@ func TestSendersThatAreOlderThanAStartsFoldAreDistrusted(t *testing.T) {
 	folder.Put(format.SendersName, older)
 	if mustOpen(t, folder).senders.Unlisted == 0 {
 		t.Error("they are trusted, and the files that had the rest are gone")
+	}
+}
+
+// The copy read the file of own messages before the send, and the log after it.
+func TestRestoreKeepsAnOwnMessageThatOnlyARunningCopysLongerLogHas(t *testing.T) {
+	folder, own := flooded(), ownSOS(0, 3)
+	p := newPhone(t, mustOpen(t, folder))
+	p.savesAll(own[:1])
+	other := goOn(t, folder.Killed(), 0, nil)
+	p.savesAll(own[1:2])
+	log := filesOn(folder, format.Log)[0]
+	folder.Fault = func(op memfs.Op, name string, _, _ int64) error {
+		if op != memfs.Sync || name != log {
+			return nil
+		}
+		other.Put(log, folder.Bytes(log))
+		folder.Fault = nil
+		return syscall.EIO
+	}
+	if p.save(own[2]) {
+		t.Fatal("a send has outlived its failed sync")
+	}
+	other.Put(format.RestoredName, nil)
+	for range 2 {
+		s := mustOpen(t, other)
+		if checkHolds(t, s, own[:2]); s.Has(own[2].Key) {
+			t.Error("the send that failed is in history")
+		}
+		must(t, s.Close())
 	}
 }

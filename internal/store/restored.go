@@ -17,7 +17,8 @@ import (
 // start that keeps all they have, less what must go for room.
 
 // noteTails makes strays of what files have beyond their segment's end. One start may have closed a segment that
-// went on in another copy of the folder. Own messages are left to their own file, since a refused send lies there too.
+// went on in another copy of the folder. A failed send lies there too, so an own message is taken only after a restore,
+// and only if a seal follows it.
 func (s *starter) noteTails() {
 	for _, g := range s.segments {
 		for _, p := range g.parts {
@@ -31,10 +32,10 @@ func (s *starter) noteTails() {
 	}
 }
 
-// handedIn returns the tags of the messages that a log, from some offset on, says were handed over.
-// A hand-over waits for its seal.
-func handedIn(reader *segment.Reader, log segment.File, from int64) map[uint64]bool {
-	tags := map[uint64]bool{}
+// sealedIn returns the tags of the messages that a log, from some offset on, says were handed over, and the offset of
+// its last seal. A hand-over waits for its seal, and all before one had been synced.
+func sealedIn(reader *segment.Reader, log segment.File, from int64) (tags map[uint64]bool, sealedTo int64) {
+	tags = map[uint64]bool{}
 	var unsealed format.Words
 	for r := range reader.Records(log, from) {
 		switch r.Kind {
@@ -44,10 +45,10 @@ func handedIn(reader *segment.Reader, log segment.File, from int64) map[uint64]b
 			for pair := range slices.Chunk(unsealed, 2) {
 				tags[pair[len(pair)-1]] = true
 			}
-			unsealed = nil
+			unsealed, sealedTo = nil, r.Offset
 		}
 	}
-	return tags
+	return tags, sealedTo
 }
 
 // takeBack gives their old places to segments that were given up whole, as far as there is room for their files.

@@ -41,6 +41,7 @@ type stray struct {
 	flawed   bool
 	failures int
 	handed   map[uint64]bool // the tags that a tail says were handed over; nil until it has been read
+	sealedTo int64           // the offset of its last seal
 
 	checking bool // whether it has the only copy of an own message
 	keptTo   int  // the round until which it is taken to, or stays for a copy
@@ -66,7 +67,7 @@ func (s *adopter) beginAdoption() {
 	reader, file, from, to := s.readerOf(nil, f.failures >= deadRounds), f.File, f.read, f.Bytes
 	var found []segment.Stored
 	step := min(adoptBytes, s.steady.SegmentBytes())
-	handed, first, unscanned := f.handed, f.from, f.tail && f.handed == nil
+	handed, sealedTo, first, unscanned := f.handed, f.sealedTo, f.from, f.tail && f.handed == nil
 	s.aside(adopting, func() error {
 		if mayBeLonger(file) {
 			bytes, _ := vfs.SizeOf(reader.Folder, file.String())
@@ -74,7 +75,7 @@ func (s *adopter) beginAdoption() {
 			file.Bytes = to
 		}
 		if unscanned {
-			if handed = handedIn(reader, file, first); reader.Err != nil {
+			if handed, sealedTo = sealedIn(reader, file, first); reader.Err != nil {
 				handed = nil
 				return reader.Err
 			}
@@ -90,7 +91,7 @@ func (s *adopter) beginAdoption() {
 		}
 		return reader.Err
 	}, func(err error) {
-		switch f.handed, f.Bytes = handed, file.Bytes; {
+		switch f.handed, f.sealedTo, f.Bytes = handed, sealedTo, file.Bytes; {
 		case !slices.Contains(s.strays, f): // it has made way for an SOS
 		case !s.adopt(found, f):
 			s.resting[adopting] = true
@@ -117,7 +118,7 @@ func (s *adopter) adopt(found []segment.Stored, from *stray) bool {
 			s.noteVoid(from.Name, m)
 			key, flags := m.Message.Key, format.CameLate
 			switch {
-			case from.tail && m.Flags&format.Waits != 0:
+			case from.tail && m.Flags&format.Waits != 0 && (!s.restored || m.Offset >= from.sealedTo):
 				continue
 			case m.Flags&format.Mine != 0:
 				flags = m.Flags&(format.Mine|format.Waits|format.CameLate) | format.Returned
