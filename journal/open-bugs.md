@@ -26,6 +26,7 @@ The testers were models, and so were the authors.
 | A small folder can stay far over its limit for minutes while it takes in a large history that was unpacked over it | `TestKnownBugSmallFolderStaysOverItsLimitWhileItTakesInALargeHistory` | [A pinned life](design/store-model.md#lives-after-the-release). It may be only the model's pace. |
 | After restores onto a full folder, `given_up` can be off by one or two | `TestKnownBugBatchCountsOneTooManyAsGivenUpAfterRestoresAndDamage`, `TestKnownBugModelAndStoreDisagreeOnAMessageGivenUpTwice` | [Pinned lives](design/store-model.md#lives-after-the-release). In the second the model is thought to be wrong. |
 | After damage, a restore onto a small folder can leave out a message of another node that had been written off, while `status` says that it has all | `TestKnownBugRestoreOntoASmallFolderLeavesOutAMessageThatWasWrittenOff` | [A pinned life](design/store-model.md#fresh-lives). |
+| A restore into a folder that has forgotten ids can show a message beside a later retry of it | `TestKnownBugRestoreShowsAForgottenMessageBesideItsTwin` | [A pinned life](design/store-model.md#fresh-lives). |
 | After several restores, a message that a full disk had cost comes back at a place that the store's model takes for empty | `TestKnownBugModelAndStoreDisagreeOnThePlaceOfAMessageThatIsBack` | [A pinned life](design/store-model.md#fresh-lives). The model is thought to be wrong, and no harm is known. |
 | After several starts on a disk whose syncs fail, the inbox can refuse a good receipt, and history a good cursor | `TestKnownBugReceiptIsRefusedAfterStartsWhoseSyncsFail`, `TestKnownBugCursorIsRefusedAfterAFailedSyncAKillAndAPowerCut` | [Pinned lives](design/store-model.md#lives-after-the-release). |
 | A dead sector loses an own message once a full node has given up its other copies. The store's model wrongly takes a cleared reserve for one | `TestKnownBugModelTakesAClearedReserveForASecondCopy` | [A pinned life](design/store-model.md#lives-after-the-release). Have the model read the reserve as a start does. |

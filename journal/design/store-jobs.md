@@ -17,7 +17,7 @@ The calls among those methods had no cycle. So they sort into eight layers and s
 No behaviour changed. Of 300 lives of the model, 296 made the same calls on the disk at the same times. The other four [have two lives each](store-model.md#seeds-with-two-lives), and the same two before and after.
 
 The act `upgrade` kept every promise from `d15e774e` and from `8177236a`. Of the testers' 44 scripts on stores, disks and backups, 43 passed before and after, two of them [adapted](scripts-across-link-versions.md).
-Two ran out of their ten minutes at first, at the lowest priority on a machine at a load of 200, and then passed beside the former code. `disk/power_cut_after_resume` ran out of time on both.
+Two ran out of their ten minutes at first, at the lowest priority on a machine at a load of 200, and then passed beside the former code. `disk/power_cut_after_resume` ran out of time on both, twice.
 
 ## What failed
 

@@ -285,6 +285,7 @@ The caps find only a large rise at 200 seeds, and hardly any at 24.
 | --- | --- | --- | --- | --- | --- | --- |
 | `a5c5da7a` | 80000000 to 84000000 | 1 of 4,000 | 2 of 4,000 | 4 of 2,000 | 0 of 3,000 | 7 of 13,000 |
 | with the split, and the first two below mended | 90000000 to 94000000 | 1 of 4,000 | 0 of 4,000 | 0 of 2,000 | 0 of 3,000 | 1 of 13,000 |
+| with [the tail of a restored log](../bugs/last-lives.md) | 95000000 | | | 1 of 2,000 | | 1 of 2,000 |
 
 Most of that difference is chance: five of the first seven still fail.
 
@@ -297,6 +298,7 @@ Most of that difference is chance: five of the first seven still fail.
 | 82003331 | **Open,** and pinned. After restores, a message was fetched again to a place at which the model had no arrival. History had it once. The model is thought to be wrong. |
 | 81002841 | **Open,** and pinned. A folder of 150 KB took one block more than the model allows. The files of keys that stay for a copy count by their bytes. |
 | 80003721 | A folder of 100 KB passed its limit by 331 bytes, as in the two lives that are pinned for that. |
+| 95003629 | **Open,** and pinned. History showed a message and its later twin. A folder of 100 KB had forgotten the first, and a restore onto a spare brought it back. It fails in the same way at `a5c5da7a`. |
 | 90001671 | **Open,** and pinned. A good cursor was refused, and nothing was lost. By its story, a failed sync lost a write that the next start read from the cache, and a later power cut left that log short. All cursors after a short log are refused, and the model excuses only those from before the damage. |
 
 ### Seeds with two lives

@@ -72,3 +72,8 @@ func TestKnownBugTinyFolderTakesOneBlockTooMany(t *testing.T) {
 func TestKnownBugCursorIsRefusedAfterAFailedSyncAKillAndAPowerCut(t *testing.T) {
 	showsInLife(t, newLife(90001671, false), "good cursor")
 }
+
+// A folder of 100 KB took a twin for new, since it had forgotten the first. A restore then brings the first back.
+func TestKnownBugRestoreShowsAForgottenMessageBesideItsTwin(t *testing.T) {
+	showsInLife(t, newLife(95003629, false), "and again later", restoreSteps...)
+}
