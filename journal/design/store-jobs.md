@@ -13,6 +13,10 @@ The calls among those methods had no cycle. So they sort into eight layers and s
 | The most methods on one type | 429 | 73, which are the store's calls and four helpers. The largest layer has 52, and the largest job 35. |
 | Lines, without tests | 9,635 | 9,992 |
 | The program's code and tables | 33.81 MB | 33.98 MB |
+| CPU for a message, in four runs in turn on a quiet 32-core machine | 14.9 to 15.4 µs | 14.7 to 17.1 µs |
+| The same, in eight runs side by side on five busy cores | 18.1 to 19.7 µs | 18.3 to 20.0 µs |
+
+Those runs are `bench/days -hours 1 -max-bytes 100000000` on tmpfs, at `64798a68` and `bb56e820`. The median was 9% higher in the first set and 2% lower in the second. So no cost is shown, and a small one is not ruled out.
 
 No behaviour changed. Of 300 lives of the model, 296 made the same calls on the disk at the same times. The other four [have two lives each](store-model.md#seeds-with-two-lives), and the same two before and after.
 
