@@ -66,7 +66,7 @@ func catchUp() {
 	defer desk.Kill()
 	await(func() bool { return len(must(desk.Status(ctx)).Links) > 0 })
 
-	var screens, shown, triages, oldTriages times
+	var screens, shown, triages, oldTriages, saves times
 	var running sync.WaitGroup
 	working, stop := context.WithCancel(ctx)
 	repeat(working, &running, time.Second, func() { screens.of(func() { desk.screen() }) })
@@ -75,6 +75,7 @@ func catchUp() {
 		shown.of(func() { await(func() bool { return desk.shows(id.String()) }) })
 		triages.of(func() { desk.triage(id) })
 	})
+	repeat(working, &running, time.Second, func() { saves.of(func() { desk.sos() }) }) // which needs the disk, and no index
 	repeat(working, &running, 5*time.Second, func() {
 		if calls := desk.screen().Calls; len(calls) > 0 {
 			oldTriages.of(func() { // its close may be on its way
@@ -93,10 +94,10 @@ func catchUp() {
 	stop()
 	if running.Wait(); held >= *count {
 		await(func() bool { return !must(desk.Status(ctx)).CatchingUp })
-		desk.checkCounts(len(shown.all))
+		desk.checkCounts(len(shown.all) + len(saves.all))
 	}
-	fmt.Printf("catch-up: %d messages in %.0f s, all listed at %.0f s; %s\n  screen %v; live SOS shown %v\n  its triage %v; an old call's %v\n",
-		held, took.Seconds(), time.Since(began).Seconds(), desk.cost(), &screens, &shown, &triages, &oldTriages)
+	fmt.Printf("catch-up: %d messages in %.0f s, all listed at %.0f s; %s\n  screen %v; live SOS shown %v\n  its triage %v; an old call's %v; an SOS saved %v\n",
+		held, took.Seconds(), time.Since(began).Seconds(), desk.cost(), &screens, &shown, &triages, &oldTriages, &saves)
 }
 
 // race begins some steps together, and tells when each has ended.

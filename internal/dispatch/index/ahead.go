@@ -13,9 +13,28 @@ const (
 	farBehind = pagesPerRead * floodlight.MaxPage
 	// mostSkimmed bounds the messages that one step looks through for what is urgent.
 	mostSkimmed = 50 * floodlight.MaxPage
-	// While they are far behind, a step ends after any pagesInHaste if another reader waits.
-	pagesInHaste = 3
+	// tokenLength is the page of a step that is not for taking in history.
+	tokenLength = 100
 )
+
+// stride is how much a step reads.
+type stride struct {
+	length      int // of a page
+	pages, most int // it ends after any so many pages if another reader waits, and otherwise after the most
+	reach       int // what is urgent is looked for only if more messages than this have come
+}
+
+// stride keeps steps short while there is much to read, since an act takes several turns.
+func (f *follower) stride(unread int) stride {
+	switch far := unread > farBehind; {
+	case far && f.passing, f.choked():
+		length := min(f.pageLength(), tokenLength)
+		return stride{length, 1, 1, length}
+	case far:
+		return stride{f.pageLength(), 1, pagesPerRead, farBehind}
+	}
+	return stride{f.pageLength(), pagesPerRead, pagesPerRead, farBehind}
+}
 
 // end is the place after all that may have been filed.
 func (p *progress) end() floodlight.Cursor { return max(p.To, p.Ahead) }
@@ -29,9 +48,9 @@ func (p *progress) unread(status floodlight.Status) int {
 	return int(min(count, floodlight.Cursor(status.Messages)))
 }
 
-// skim returns the urgent ones among the latest messages, if the step would not get to them.
-func (f *follower) skim(p *progress, status floodlight.Status, to filer) (urgent []floodlight.Entry, err error) {
-	if status.End <= p.end() || status.End-p.To <= farBehind || status.Messages <= farBehind {
+// skim returns the urgent ones among the latest messages, if a step of some reach would not get to them.
+func (f *follower) skim(p *progress, status floodlight.Status, reach int, to filer) (urgent []floodlight.Entry, err error) {
+	if status.End <= p.end() || status.End-p.To <= floodlight.Cursor(reach) || status.Messages <= reach {
 		return nil, nil
 	}
 	from := p.end()

@@ -135,6 +135,8 @@ type follower struct {
 	guard func(run func() error) error
 	// wanted reports whether another reader waits for its turn.
 	wanted func() bool
+	// passing says that the reader whose turn it is can leave history to another, who is reading all of it.
+	passing bool
 
 	mu     sync.Mutex
 	doubts []span // where a reader has found a message missing
@@ -183,16 +185,13 @@ func (f *follower) advance(status floodlight.Status, to filer) error {
 	next := f.progress
 	next.Stretches = f.source.Stretches()
 	var filed int
+	by := f.stride(next.unread(status))
 	err := f.step(func() error {
-		urgent, err := f.skim(&next, status, to)
+		urgent, err := f.skim(&next, status, by.reach, to)
 		if err != nil {
 			return err
 		}
-		pages := pagesPerRead
-		if next.unread(status) > farBehind {
-			pages = pagesInHaste
-		}
-		entries, err := f.readMore(&next, pages)
+		entries, err := f.readMore(&next, by)
 		if err != nil {
 			return err
 		}
@@ -203,7 +202,7 @@ func (f *follower) advance(status floodlight.Status, to filer) error {
 		}
 		return f.set.Update(func(tx *tables.Tx) (err error) {
 			if err = f.readAgain(tx, &next, changed, to); err == nil {
-				filed, err = f.fileOn(tx, &next, entries, pages, to)
+				filed, err = f.fileOn(tx, &next, entries, by, to)
 			}
 			return err
 		})
@@ -220,19 +219,19 @@ func (f *follower) advance(status floodlight.Status, to filer) error {
 	return f.advance(status, to)
 }
 
-// fileOn files some pages of messages, and more up to pagesPerRead while no other reader waits. If they have long calls
+// fileOn files some pages of messages, and more up to a stride's most while no other reader waits. If they have long calls
 // folded again, it reads on until it has taken in as many as those calls had. So the folding costs no more than the
 // reading, where it would grow by its square.
-func (f *follower) fileOn(tx *tables.Tx, p *progress, entries []floodlight.Entry, pages int, to filer) (filed int, err error) {
-	for read := pages; err == nil; read += pages {
+func (f *follower) fileOn(tx *tables.Tx, p *progress, entries []floodlight.Entry, by stride, to filer) (filed int, err error) {
+	for read := by.pages; err == nil; read += by.pages {
 		if err := fileAll(tx, p, entries, to); err != nil {
 			return 0, err
 		}
-		enough := read >= pagesPerRead || f.wanted()
+		enough := read >= by.most || f.wanted()
 		if filed += len(entries); !p.reading() || enough && filed >= p.toFoldAgain() || tx.Bytes() > f.stepBytes() {
 			return filed, to.settle(tx, p)
 		}
-		entries, err = f.readMore(p, pages)
+		entries, err = f.readMore(p, by)
 	}
 	return 0, err
 }
@@ -244,15 +243,18 @@ func (p *progress) toFoldAgain() (messages int) {
 	return messages
 }
 
-func (f *follower) readMore(p *progress, most int) ([]floodlight.Entry, error) {
+func (f *follower) readMore(p *progress, by stride) ([]floodlight.Entry, error) {
 	var pages [][]floodlight.Entry
-	length, room := f.pageLength(), f.stepBytes()
-	for p.Behind = true; len(pages) < most && room >= 0 && p.reading(); {
-		page, err := f.readPage(p, length)
+	left, room := by.pages, f.stepBytes()
+	for p.Behind = true; left > 0 && room >= 0 && p.reading(); {
+		forwards := p.Behind
+		page, err := f.readPage(p, by.length)
 		if err != nil {
 			return nil, err
 		}
-		pages, room = append(pages, page), room-bytesToFile(page)
+		if pages, room = append(pages, page), room-bytesToFile(page); !forwards || p.Behind { // the short one at the end is free
+			left--
+		}
 	}
 	if p.Whole {
 		p.From = floodlight.Start

@@ -128,8 +128,11 @@ func (v *View) lacks(ids []floodlight.ID, end floodlight.Cursor) hunt {
 	for _, id := range ids {
 		upTo, gathered := p.gathered[id]
 		r := rowOf(v.tx, id)
-		// Nothing about a call is older than a first message that was heard live.
+		// Nothing about a call is much older than a first message that was heard live.
 		young := r != nil && r.is(shown) && !r.is(late|standIn) && r.made.At >= p.From
+		if young {
+			upTo = max(upTo, r.made.At-min(r.made.At, mostSkimmed))
+		}
 		if earlier, from := !p.Whole && !p.cut && !gathered && !young, max(upTo, p.To); earlier || from < end {
 			h.ids[id], h.from = earlier, min(h.from, from)
 		}

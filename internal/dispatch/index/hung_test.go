@@ -123,3 +123,39 @@ func TestOneReadThatHangsDuringIntakeHoldsUpNoFullList(t *testing.T) {
 		time.Sleep(hangTime)
 	})
 }
+
+// slowRoom is a history whose node takes long to grant room, so that each save of the index does.
+type slowRoom struct{ Source }
+
+func (slowRoom) ClaimRoom(bytes int64) bool {
+	if bytes > 0 {
+		time.Sleep(hangTime)
+	}
+	return true
+}
+
+func TestASlowSaveHoldsUpOnlyThoseWhoWantAllOfHistory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		x := New(slowRoom{r.History}, Options{Dir: t.TempDir(), MaxBytes: 800_000})
+		defer x.Close()
+		check(t, x.ReadAll(t.Context(), func(*View) {}))
+		for i := range 2000 {
+			r.Arrive(stranger(i, "roof"), r.now, true)
+		}
+		var all sync.WaitGroup
+		var calls int
+		all.Go(func() { _ = x.ReadAll(t.Context(), func(v *View) { calls = v.List(Query{}).Total }) })
+		synctest.Wait()
+		began, live := time.Now(), sos(1, 0, "attic")
+		r.Add(live)
+		check(t, x.ReadGroups(t.Context(), []floodlight.ID{live.ID}, func(v *View) {
+			if _, held := v.Call(live.ID, 0); !held || !v.Reading() || time.Since(began) > time.Second {
+				t.Errorf("after %v it has the live call: %v; and is reading: %v", time.Since(began), held, v.Reading())
+			}
+		}))
+		if all.Wait(); calls != 2001 {
+			t.Errorf("one that needs them all counts %d", calls)
+		}
+	})
+}

@@ -57,21 +57,23 @@ type Options struct {
 // Index is the calls, notices and status messages in a node's history. Each read first takes in what
 // is new, so one that nobody reads costs nothing. Its methods may be called from any goroutine.
 type Index struct {
-	source    Source
-	clock     *shifted // the same
-	options   Options
-	trust     atomic.Pointer[func() call.Trust]
-	roster    atomic.Pointer[call.Roster]  // as of the last view
-	keyring   atomic.Pointer[call.Keyring] // likewise
-	county    countyWatch
-	idle      *time.Timer
-	closed    atomic.Bool
-	used      atomic.Bool // the calls have been read
-	room      room
-	began     floodlight.Cursor
-	orders    func() []floodlight.Cursor // see floodlight.Node.Orders
-	shown     shownReceipts
-	searching chan struct{}
+	source     Source
+	clock      *shifted // the same
+	options    Options
+	trust      atomic.Pointer[func() call.Trust]
+	roster     atomic.Pointer[call.Roster]  // as of the last view
+	keyring    atomic.Pointer[call.Keyring] // likewise
+	county     countyWatch
+	idle       *time.Timer
+	closed     atomic.Bool
+	used       atomic.Bool // the calls have been read
+	room       room
+	began      floodlight.Cursor
+	orders     func() []floodlight.Cursor // see floodlight.Node.Orders
+	shown      shownReceipts
+	searching  chan struct{}
+	readingAll atomic.Int32                    // calls of ReadAll
+	choking    atomic.Pointer[<-chan struct{}] // the end of the save that the reading of calls waits for, or nil
 
 	// Each of the two has its own lock and its own place in history, so a notice never waits for calls.
 	calls   turns[*callTables, *View]
@@ -167,9 +169,10 @@ func (x *Index) readSome(ctx context.Context, takes fallback, f func(*View)) err
 }
 
 func (x *Index) read(ctx context.Context, takes fallback, f func(*View)) error {
+	x.awaitSave(ctx, takes)
 	v, instead, err := x.calls.await(ctx, takes)
 	if err == nil && !instead {
-		v, err = x.view()
+		v, err = x.view(takes != noAnswer && x.readingAll.Load() > 0)
 	}
 	if err != nil {
 		return err
@@ -182,6 +185,8 @@ func (x *Index) read(ctx context.Context, takes fallback, f func(*View)) error {
 
 // ReadAll is like Read, but first takes in all of history. Other readers get their turns meanwhile.
 func (x *Index) ReadAll(ctx context.Context, f func(*View)) error {
+	x.readingAll.Add(1)
+	defer x.readingAll.Add(-1)
 	for done := false; !done; {
 		if err := ctx.Err(); err != nil {
 			return err

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"context"
 	"time"
 
 	"floodlight.example/floodlight"
@@ -31,11 +32,33 @@ func bytesToFile(entries []floodlight.Entry) (bytes int) {
 
 func (f *follower) stepBytes() int { return f.maxBytes / 12 }
 
+// choked reports whether the tables are filled faster than they are saved. A step then takes only a few messages and what is
+// urgent, and those that want all of history wait out of turn. So nobody else waits for the disk.
+func (f *follower) choked() bool { return f.set.Saving() && f.set.Held() > f.maxBytes/2-f.stepBytes() }
+
+// awaitSave comes before a turn. It also keeps a reader that asks again and again from filling the memory.
+func (x *Index) awaitSave(ctx context.Context, takes fallback) {
+	const briefly = 10 * time.Millisecond
+	saved := x.choking.Load()
+	if saved == nil {
+		return
+	}
+	var enough <-chan time.Time
+	if takes != noAnswer {
+		enough = time.After(briefly)
+	}
+	select {
+	case <-*saved:
+	case <-enough:
+	case <-ctx.Done():
+	}
+}
+
 // saveIfDue reports false if the tables fit neither a disk nor their memory, so that they must begin again.
 func (f *follower) saveIfDue() (fit bool) {
 	p, held := &f.progress, f.set.Held()
 	switch {
-	case !f.set.HasPath():
+	case !f.set.HasPath(), f.set.Saving() && held <= f.maxBytes/2+f.stepBytes():
 	case held > f.maxBytes/2, f.cramped && !p.Whole && !p.cut && held > f.maxBytes/4, p.cut && f.now().Sub(f.saved).Abs() > retryEvery:
 		f.save()
 		f.set.Wait()

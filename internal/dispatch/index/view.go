@@ -38,7 +38,7 @@ func (x *Index) Reader(status floodlight.Status) call.Reader {
 }
 
 // view ends the turn that its caller has taken.
-func (x *Index) view() (*View, error) {
+func (x *Index) view(passing bool) (*View, error) {
 	defer x.calls.Unlock()
 	status, err := x.begin()
 	if err != nil {
@@ -57,7 +57,7 @@ func (x *Index) view() (*View, error) {
 		x.calls.tables, c.departed, c.folder.history, c.viewed = c, nil, &c.follower, secondOf(now)
 		c.folder.forget()
 	}
-	c.folder.reader = reader
+	c.folder.reader, c.passing = reader, passing
 	if err := c.beginKeyring(); err != nil {
 		return nil, err
 	}
@@ -71,6 +71,9 @@ func (x *Index) view() (*View, error) {
 	if err != nil {
 		c.departed = departed
 		return nil, err
+	}
+	if x.choking.Store(nil); c.progress.reading() && c.choked() {
+		x.choking.Store(new(c.set.Saved()))
 	}
 	c.viewed = secondOf(now)
 	x.roster.Store(c.progress.roster)

@@ -52,6 +52,7 @@ type Set struct {
 	home    file // before it exists
 	damaged atomic.Bool
 	saver   sync.WaitGroup
+	saved   chan struct{} // closed when the latest Save has ended
 	// Scratch may be set before the first Save.
 	Scratch Scratch
 
@@ -102,6 +103,9 @@ func (s *Set) HasPath() bool { return s.home.path != "" }
 
 // Wait returns once no Save is under way.
 func (s *Set) Wait() { s.saver.Wait() }
+
+// Saved is closed once the Save that is under way has ended. It is nil before the first.
+func (s *Set) Saved() <-chan struct{} { return s.saved }
 
 // Clear empties the tables and deletes the file. It waits for their readers.
 func (s *Set) Clear() {
@@ -168,12 +172,14 @@ func (s *Set) Save() {
 		return
 	}
 	f, changes, mayMove := s.file, s.changes, s.Scratch.Dir != "" && !s.file.nameless && s.held > s.Scratch.Bytes
-	s.saving, s.turn = true, s.turn+1
+	saved := make(chan struct{})
+	s.saving, s.saved, s.turn = true, saved, s.turn+1
 	earlier := new(readers)
 	if f.db != nil {
 		earlier, f.db.readers = f.db.readers, earlier
 	}
 	s.saver.Go(func() {
+		defer close(saved)
 		earlier.finish()
 		err := f.save(changes)
 		if err != nil && mayMove && !errors.Is(err, ErrDamaged) {
