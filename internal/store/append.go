@@ -85,9 +85,7 @@ func (s *writer) write(m *message.Message, flags format.Flags) error {
 	s.next, s.tail, s.tailBytes = s.next+1, append(s.tail, stored), s.tailBytes+stored.Bytes()
 	s.noteOwn(stored)
 	s.noteWord(stored)
-	for _, e := range segment.Entries(make([]ledger.Entry, 0, 4), stored.Record, m.Key) {
-		s.ledger.Put(e)
-	}
+	s.ledger.Put(segment.Entries(make([]ledger.Entry, 0, 4), stored.Record, m.Key)...)
 	if listed && stored.InHistory() { // so that it does not count as missed if it is given up
 		s.change(ledger.Add(ledger.ListedNumbers, s.onList(stored.Number), segment.Derived))
 	}

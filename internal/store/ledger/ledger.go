@@ -79,6 +79,9 @@ func Corrections(layers []Layer, first, last Section) (wrong []Entry, err error)
 // recentRows are gathered before they are merged into the open segment's table, which moves all of that.
 const recentRows = 1024
 
+// latestRows are likewise gathered for the pending changes, of which a catch-up has thousands.
+const latestRows = 256
+
 // openTags is about the most messages of the open segment.
 const openTags = 16 << 10
 
@@ -88,6 +91,7 @@ const (
 	recent
 	syncing
 	pending
+	latest
 	openLayers
 )
 
@@ -114,22 +118,30 @@ func (l *Ledger) SetClosed(closed []Layer) {
 	}
 }
 
-// Put makes a change.
-func (l *Ledger) Put(e Entry) {
-	l.open[pending].put(e)
-	l.filter.add(e)
+// Put makes a few changes, which stay in one layer.
+func (l *Ledger) Put(entries ...Entry) {
+	if l.open[latest].Len() >= latestRows {
+		l.open[pending].Absorb(&l.open[latest])
+	}
+	for _, e := range entries {
+		l.open[latest].put(e)
+		l.filter.add(e)
+	}
 }
 
 // PutAll makes many. It sorts them.
 func (l *Ledger) PutAll(entries []Entry) {
-	l.open[pending].Absorb(NewTable(entries))
+	l.open[latest].Absorb(NewTable(entries))
 	for _, e := range entries {
 		l.filter.add(e)
 	}
 }
 
 // Begin sets apart the changes that a sync is about to make durable.
-func (l *Ledger) Begin() { l.open[syncing].Absorb(&l.open[pending]) }
+func (l *Ledger) Begin() {
+	l.open[syncing].Absorb(&l.open[pending])
+	l.open[syncing].Absorb(&l.open[latest])
+}
 
 // Commit keeps those changes.
 func (l *Ledger) Commit() {
@@ -139,7 +151,7 @@ func (l *Ledger) Commit() {
 }
 
 // RollBack undoes every change that has not been committed.
-func (l *Ledger) RollBack() { l.open[syncing], l.open[pending] = Table{}, Table{} }
+func (l *Ledger) RollBack() { clear(l.open[syncing:]) }
 
 // Committed is the number of entries that Cut would return.
 func (l *Ledger) Committed() int { return l.open[settled].Len() + l.open[recent].Len() }
@@ -150,7 +162,9 @@ func (l *Ledger) Cut() *Table {
 	cut := l.open[settled]
 	l.open[settled] = Table{}
 	clear(l.filter)
-	_, _ = l.filter.addAll(&l.open[syncing]), l.filter.addAll(&l.open[pending]) // memory cannot fail
+	for i := syncing; i < openLayers; i++ {
+		_ = l.filter.addAll(&l.open[i]) // memory cannot fail
+	}
 	return &cut
 }
 
