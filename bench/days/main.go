@@ -39,7 +39,7 @@ var (
 	cold     = flag.String("cold", "", "folder on a real disk, in which a copy of the data relays for one more minute with nothing cached")
 
 	inVillage  = flag.Bool("village", false, "run a village, with a daily curve of load and boats that come and go")
-	phoneBytes = flag.Int64("phone-bytes", 8e6, "the limit of each of its phones")
+	phoneBytes = flag.Int64("phone-bytes", 10e6, "the limit of each of its phones")
 	seed       = flag.Uint64("seed", 1, "of its traffic")
 )
 
