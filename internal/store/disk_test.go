@@ -154,3 +154,17 @@ func TestRoomThatIsClaimedCountsTowardsTheLimit(t *testing.T) {
 		t.Errorf("a restart has changed %v to %v", s.Stretches(), again)
 	}
 }
+
+// A reader goes over a stretch again whenever its version has changed.
+func TestStretchesThatHaveLostNothingHaveNoVersion(t *testing.T) {
+	p := newPhone(t, openLimited(t, flooded(), 4<<20))
+	for some := range slices.Chunk(flood(2000, 200, 300), 50) {
+		if all := p.store.Stretches(); slices.ContainsFunc(all, func(s Stretch) bool { return s.Version != 0 }) {
+			t.Fatalf("they are %v", all)
+		}
+		p.endure(some, len(some))
+	}
+	if len(p.store.Stretches()) < 3 {
+		t.Errorf("there are only %v", p.store.Stretches())
+	}
+}

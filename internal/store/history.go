@@ -232,7 +232,7 @@ func (g *stock) version() uint64 {
 	for _, count := range g.Counts {
 		lacks += int(count)
 	}
-	if lacks += int(g.lost[segment.Uncounted]); lacks == 0 && g.LogBytes > 0 {
+	if lacks += int(g.lost[segment.Uncounted]); lacks == 0 && (g.LogBytes > 0 || g.From == g.To) {
 		return 0
 	}
 	return 2 + uint64(g.held())
