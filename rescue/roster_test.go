@@ -35,6 +35,8 @@ type member struct {
 	p    *parish
 	addr radio.Addr
 	dir  string
+	// maxBytes limits its folder from its next start on.
+	maxBytes int64
 
 	mu      sync.Mutex
 	streams []map[radio.Link][]byte // all that it has sent, in each run
@@ -89,7 +91,7 @@ func (p *parish) add() *member {
 func (m *member) start() {
 	r := tapped{m.p.air.NewRadio(inproc.DefaultLimits(m.addr)), m, map[radio.Link][]byte{}}
 	m.streams = append(m.streams, r.sent)
-	m.Station = must(station.Open(floodlight.Config{Dir: m.dir, Radio: r}, 0))
+	m.Station = must(station.Open(floodlight.Config{Dir: m.dir, Radio: r, MaxBytes: m.maxBytes}, 0))
 }
 
 func (m *member) restart(meanwhile func() error) {

@@ -334,3 +334,36 @@ func TestThreadsUnderFaults(t *testing.T) {
 		})
 	}
 }
+
+func TestAFullNodeKeepsTheLinesThatNobodyHasRead(t *testing.T) {
+	inSealingParish(t, func(p *parish) {
+		school := p.shelter("School")
+		refill := func(calls int) {
+			for _, m := range []*member{p.desk, school} {
+				m.maxBytes = 400_000
+				m.restart(func() error { return nil })
+			}
+			for i := range calls {
+				must(p.spare.Node.Send(p.t.Context(), floodlight.KindSOS, fmt.Appendf(nil, "%2000d", i), ""))
+				time.Sleep(time.Second / 10)
+			}
+			p.settle()
+		}
+		refill(30) // or the lines would share a file with the grants, which stay
+		towels := school.writes("", 0, "Towels")
+		p.check(p.spare.Talk.MarkRead(p.t.Context(), "", school.id(), []talk.LineID{towels}))
+		p.spare.writes("", school.id(), "Boil the water")
+		school.writes("", 0, cots)
+		began := time.Now()
+		refill(200)
+		refill(100)
+		for m, want := range map[*member]string{p.desk: cots, school: "Boil the water"} {
+			if all := m.screen("").Threads; len(all) != 1 || all[0].Unread != 1 || len(all[0].Lines) != 1 || all[0].Lines[0].Text != want {
+				t.Errorf("node %d lists %+v", m.addr, all)
+			}
+			if !m.Node.Status().SOSKeptSince.After(began) {
+				t.Errorf("node %d has given nothing up", m.addr)
+			}
+		}
+	})
+}

@@ -1,4 +1,5 @@
-// Package matters tells a node which calls to name first to a neighbour that is behind, and to keep on a full disk.
+// Package matters tells a node which calls to name first to a neighbour that is behind, and which calls and unread
+// lines of threads to keep on a full disk.
 package matters
 
 import (
@@ -9,6 +10,7 @@ import (
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/index"
+	"floodlight.example/floodlight/internal/dispatch/talk"
 )
 
 const (
@@ -16,6 +18,8 @@ const (
 	mostCalls = 1 << 16
 	// indexPatience is how long the index may take over what it has not read, before a survey stands in for it.
 	indexPatience = time.Second / 2
+	// Only the index knows of threads, so it has longer for those.
+	threadPatience = 5 * time.Second
 	// The index dates an end by this node's clock, and a neighbour's lack is by the senders'.
 	clockSlack = 10 * time.Minute
 )
@@ -24,28 +28,47 @@ var errCut = errors.New("the index has no room for all of the calls")
 
 // Calls ranks those of one node.
 type Calls struct {
-	node    *floodlight.Node
-	index   *index.Index
-	verdict verdicts
+	node      *floodlight.Node
+	index     *index.Index
+	isStation func() bool
+	verdict   verdicts
+	unread    []index.Brief // as last found
 }
 
 // New returns the ranker of a node. It uses the index only if others do, since that takes far more memory than a relay has need of.
-func New(node *floodlight.Node, x *index.Index) *Calls { return &Calls{node: node, index: x} }
+func New(node *floodlight.Node, x *index.Index, isStation func() bool) *Calls {
+	return &Calls{node: node, index: x, isStation: isStation}
+}
 
 // Rank is a floodlight.Ranker. A guess will do for a neighbour, and for the node's own disk until there is better.
 func (c *Calls) Rank(ctx context.Context, lack floodlight.Lack) (floodlight.Ranking, error) {
 	reader := c.index.Reader(c.node.Status())
 	s := survey{Survey: floodlight.Survey{Node: c.node}, reader: reader, seed: maphash.MakeSeed()}
+	lines := c.lines(ctx, lack)
 	if c.index.InUse() {
 		if briefs, err := c.indexed(ctx, lack, s); err == nil {
-			return floodlight.Ranking{Matters: mattersOf(briefs, lack)}, nil
+			return floodlight.Ranking{Matters: mattersOf(append(briefs, lines...), lack)}, nil
 		}
 	}
 	if lack.Own && lack.Again {
 		s.verdicts = &c.verdict
 	}
 	briefs, err := s.briefs(ctx, lack)
-	return floodlight.Ranking{Matters: mattersOf(briefs, lack), Partial: lack.Own && !lack.Again}, err
+	return floodlight.Ranking{Matters: mattersOf(append(briefs, lines...), lack), Partial: lack.Own && !lack.Again}, err
+}
+
+// lines are those of threads that the node is to keep. The last list stands while the index is far behind.
+func (c *Calls) lines(ctx context.Context, lack floodlight.Lack) []index.Brief {
+	if !lack.Own || !talk.TakesPart(c.index, c.node.Status(), c.isStation) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, threadPatience)
+	defer cancel()
+	var found []index.Brief
+	if c.index.ReadAll(ctx, func(v *index.View) { found = talk.Unread(v) }) == nil {
+		c.unread = found
+	}
+	return c.unread
 }
 
 func (c *Calls) indexed(ctx context.Context, lack floodlight.Lack, s survey) (briefs []index.Brief, err error) {

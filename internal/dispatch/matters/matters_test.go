@@ -95,7 +95,7 @@ func (h *history) ranks(t *testing.T, lack floodlight.Lack, check func(t *testin
 	defer node.Close()
 	x := index.New(node, index.Options{Trust: trusted()})
 	defer x.Close()
-	ranker := matters.New(node, x)
+	ranker := matters.New(node, x, func() bool { return false })
 	for _, way := range []string{"survey", "second survey", "index"} {
 		if way == "index" {
 			must(0, x.ReadAll(t.Context(), func(*index.View) {}))

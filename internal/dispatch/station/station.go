@@ -76,9 +76,9 @@ func OpenAttended(cfg floodlight.Config, indexBytes int) (*Station, error) {
 	options.Upgraded = trust.Upgraded(cfg.Dir, call.Upgrade{End: node.Status().End, At: options.Now()})
 	calls := index.New(node, options)
 	calls.FollowTrust(trusted.Keys)
-	ranker = matters.New(node, calls)
 	ctx, stop := context.WithCancel(context.Background())
 	s := &Station{Node: node, Index: calls, Writer: act.NewWriter(node, calls), Herald: roll.NewHerald(node, calls, cfg.Dir), dir: cfg.Dir, stop: stop}
+	ranker = matters.New(node, calls, s.isStation)
 	s.Talk, s.Trusted, s.release = talk.NewWriter(calls, act.Directly(node)), trusted, trusted.Hold()
 	go s.Writer.WatchFollowUps(func() {})
 	for _, work := range []func(context.Context){s.Herald.Run, s.sendEnds, s.keepCallsReady, s.keepKeys, s.keepThreads, s.passCheckIns} {

@@ -42,9 +42,9 @@ func Keep(ctx context.Context, node *floodlight.Node, x *index.Index, isStation 
 	k := keeper{node: node, index: x, strangers: rate.NewLimiter(rate.Every(strangerTime), strangerWords)}
 	for {
 		status, pause := node.Status(), idleTime
-		trust := x.Reader(status).Trust
-		if desk := trust.Name(status.Identity) != ""; len(trust) > 0 && (desk || isStation() || x.County().Helps) {
-			keys := fmt.Sprintf("%x", trust)
+		if TakesPart(x, status, isStation) {
+			trust := x.Reader(status).Trust
+			keys, desk := fmt.Sprintf("%x", trust), trust.Name(status.Identity) != ""
 			if pause = batchTime; k.due || keys != k.trust || k.stirred(status, desk) {
 				k.turn(ctx)
 			}
