@@ -43,7 +43,7 @@ var mechanisms = []mechanism{
 	{"frugal-tick", "Each tick's frames wake every neighbour", "node TestNodeThatIsShortOfCPUSendsFewerAnnouncements"},
 	{"sos-ahead", "An SOS would wait behind a window of status at every throttled relay", "node TestThrottledRelayPassesOnAnSOSBeforeTheStatusThatCameFirst"},
 	{"sos-passes-window", "SOS would wait for the answers to status that they have long overtaken", "node TestSOSPassAFullWindowToAThrottledNeighbour"},
-	{"slices-give-way", "Its hand-overs would fall ever further behind, and each SOS with them", "node TestThrottledRelayTakesOnlySOSWhileItsApplicationIsBehind"},
+	{"slices-give-way", "Its hand-overs would fall ever further behind, and each SOS with them", "node TestThrottledRelayTakesOnlySOSWhileItsApplicationWaitsForTheDisk"},
 	{"throttled-root", "No toll makes a leaf of the root", "node TestThrottledRootNamesASuccessorThatIsNotThrottled"},
 	{"deferred-status", "An SOS would wait for the checks of all the status that was pushed before it", "node TestThrottledLeafTakesPushedStatusOnlyAsWordOfIt"},
 	{"credit-by-wait", "Backlog would crawl on a machine that has a quarter of its time to spare", "node TestStarvedNodeGrantsMoreTheLessItWaits"},

@@ -115,8 +115,10 @@ func (k *Keeper) SyncDue(now time.Duration) bool {
 	return k.busy || k.dirty && now >= k.nextSync || k.inbox == waiting && k.behind && k.unhanded
 }
 
-// Outpaced reports whether a full batch is being synced, and more waits behind it.
-func (k *Keeper) Outpaced() bool { return k.inbox == syncing && k.behind }
+// Awaited reports whether the sync under way holds up a send, or a full batch with more behind it.
+func (k *Keeper) Awaited() bool {
+	return k.busy && (len(k.inSync)+len(k.unsynced) > 0 || k.inbox == syncing && k.behind)
+}
 
 // SetSpacing changes the spacing, from the next sync on.
 func (k *Keeper) SetSpacing(spacing time.Duration) { k.spacing = spacing }

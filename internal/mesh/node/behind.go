@@ -40,10 +40,10 @@ func (n *Node) putBehind(s link.Slot, frame []byte, more bool) {
 	}
 }
 
-// readsOn reports whether a slice is due. The application gets messages in order, so while it is behind, each that is
-// taken would put off the next SOS. A disk that hangs holds up no slice for long.
+// readsOn reports whether a slice is due. Each step of a sync would wait for the CPU behind one. And the application gets
+// messages in order, so while it is behind, each that is taken would put off the next SOS. A disk that hangs holds up no slice for long.
 func (n *Node) readsOn() bool {
-	return n.flow.Behind() != 0 && (!n.keeper.Outpaced() || n.flow.DiskHangs() || mark.Off("slices-give-way"))
+	return n.flow.Behind() != 0 && (!n.keeper.Awaited() || n.flow.DiskHangs() || mark.Off("slices-give-way"))
 }
 
 // readBehind acts on one slice of each link that is behind.

@@ -335,22 +335,29 @@ func TestThrottledRelayBansForABadRecordBehindAnSOS(t *testing.T) {
 	must(t, r.node.Check())
 }
 
-func TestThrottledRelayTakesOnlySOSWhileItsApplicationIsBehind(t *testing.T) {
-	r, parent, child := throttledRelay(t)
-	r.run(step)
-	r.holdSync = true
-	_, err := r.node.Inbox().Take(inbox.Receipt{}, 1)
-	must(t, err)
-	r.run(600 * time.Millisecond)
-	before, sos := r.status().Received, r.message(message.SOS, 20)
-	for range 100 {
-		parent.push(r.message(message.Status, 400))
-	}
-	parent.push(sos)
-	if r.run(10 * step); r.status().Received != before+1 || !child.disk.Has(sos.Key) {
-		t.Errorf("during the hand-over it has taken %d messages, and passed on the SOS (%t)", r.status().Received-before, child.disk.Has(sos.Key))
-	}
-	if r.run(4 * time.Second); r.status().Received != before+101 {
-		t.Errorf("behind a disk that hangs it has taken only %d", r.status().Received-before)
+func TestThrottledRelayTakesOnlySOSWhileItsApplicationWaitsForTheDisk(t *testing.T) {
+	for cause, begin := range map[string]func(*rig) error{
+		"a send": func(r *rig) error { return r.send(message.SOS) },
+		"a full batch": func(r *rig) error {
+			_, err := r.node.Inbox().Take(inbox.Receipt{}, 1)
+			return err
+		},
+	} {
+		r, parent, child := throttledRelay(t)
+		r.run(step)
+		r.holdSync = true
+		must(t, begin(r))
+		r.run(600 * time.Millisecond)
+		before, sos := r.status().Received, r.message(message.SOS, 20)
+		for range 100 {
+			parent.push(r.message(message.Status, 400))
+		}
+		parent.push(sos)
+		if r.run(10 * step); r.status().Received != before+1 || !child.disk.Has(sos.Key) {
+			t.Errorf("during the sync of %s it has taken %d messages, and passed on the SOS (%t)", cause, r.status().Received-before, child.disk.Has(sos.Key))
+		}
+		if r.run(4 * time.Second); r.status().Received != before+101 {
+			t.Errorf("behind a disk that hangs it has taken only %d", r.status().Received-before)
+		}
 	}
 }

@@ -80,8 +80,9 @@ func expired(fd uintptr) bool {
 }
 
 func (t timerFile) Set(after time.Duration) {
-	// Zero would switch the timer off.
-	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(max(after.Nanoseconds(), 1))}
+	// One that had gone off by the end of its own call would be called again at once, and on one thread no socket would be read meanwhile.
+	const least = 20 * time.Microsecond
+	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(max(after, least).Nanoseconds())}
 	_ = t.raw.Control(func(fd uintptr) { // fails only after Close
 		_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, fd, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
 	})
