@@ -25,7 +25,6 @@ These commits are in main's history, but none of their changes is in its files. 
 
 | Work | Base | Commit | What it waits for |
 | --- | --- | --- | --- |
-| [Room and pulls among throttled relays](design/slow-phones.md#what-is-next) | `1f49ab98` | `6b3c2d43` | A drill with one machine whose wake-ups are dear |
 | [Credit on every medium](design/credit.md#credit-on-every-medium) | `20066086` | `f1ba4e8f` | No refusals on unshared radios that have room, and the random worlds |
 
 ## Every design note
@@ -178,7 +177,8 @@ These commits are in main's history, but none of their changes is in its files. 
 - [The cost of waking](design/node-wakeups.md). Holds. [cpu](design/cpu.md) has newer figures.
 - [CPU for each delivery](design/cpu.md). Holds.
 - [Slow phones](design/slow-phones.md). Holds.
-- [Slow phones on a dozen machines](design/dozen-machines.md). Holds.
+- [Slow phones on a dozen machines](design/dozen-machines.md). Its rule for credit is now steeper.
+- [Less to do on a busy machine](design/busy-machines.md). Holds.
 - [The earlier protocol's figures](design/figures-before-the-medium.md). A record.
 - [Figures for single parts](design/figures-of-parts.md). A record.
 - [The simulator](design/simulator.md). Holds.

@@ -162,6 +162,6 @@ The figures marked later are on the same draws as the chosen design's. In the fi
 1. **SOS at 0.006.** Most of the time the slowest take under 2 s, since each stop is a third of a second. The tail is the first 8 s, and a few later moments that I did not trace. A third of that CPU is signatures, and a tenth is being stopped. The station's watchers of history take 2%.
 2. **A relay that SOS nearly fill** learns its rate too late for a surge's first status. It could remember the rate, or work it out from its own CPU time.
 3. **A change of parent costs a thrifty leaf 3 to 8 s of status,** since its other links have told it nothing, and it has to search.
-4. **A machine whose every node is slow** [broke Reach at full size](full-size-throttled.md). It checked signatures as fast as the median one, but a third of its time was the kernel's. Each node had 32 ms a second, and took only 95 to 165 messages with it, even after the traffic had ended. So it paid for wake-ups, and never came down to 68 µs as the slowed one of the dozen did. Two causes are likely, and neither was traced. Its pulls may have shrunk to four a round. And its nodes report room though they are under the least rate and need not be the only way, which would explain the refusals. `6b3c2d43` changes both. Its one trial was spoilt by other load.
+4. **A machine whose every node is slow** [broke Reach at full size](full-size-throttled.md). It checked signatures as fast as the median one, but a third of its time was the kernel's. Each node had 32 ms a second, and took only 95 to 165 messages with it, even after the traffic had ended. So it paid for wake-ups, and never came down to 68 µs as the slowed one of the dozen did. Two causes are likely, and neither was traced. Its pulls may have shrunk to four a round. And its nodes report room though they are under the least rate and need not be the only way, which would explain the refusals. Both have [since been changed](busy-machines.md).
 5. **Contention makes the drill of 40 fail at 0.012.** In seven runs on a machine at a load of 70 to 190, the others' p99 was 3 to 17 s, and five runs refused 259 to 1,244. In the two that I looked at, that was the wait to be saved, while each node waited for a core a third of the time. The same report of room is the likely cause.
 6. **Healing behind a full machine** takes 45 s, since all backlog must cross it at the least credit.
