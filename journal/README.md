@@ -14,18 +14,18 @@ Each file records one decision or one bug, as it stood when it was written: the 
 4. [One link planner](design/link-planner.md) has the one rule for dialling, which replaced 28.
 5. [One clock for every deadline](design/deadlines.md) says how a message can be held back safely.
 6. [One price for shared air](design/medium.md) says how a crowd shares a few channels.
-7. [Admitting status](design/admission.md) says what an overloaded mesh refuses.
+7. [Admitting status](design/one-admission.md) says what an overloaded mesh refuses.
 8. [A store whose files are written once](design/store.md) says how a node runs for ever on a small disk.
 9. [A message says what its writer had seen](design/calls.md), so calls need no clocks.
 10. [What each mechanism gains by itself](design/mechanisms.md) shows how to tell whether a rule is needed.
 
 ## Built, and not in the product
 
-These commits are in main's history, but none of their changes is in its files. So a merge brings nothing: go on from one with `git cherry-pick BASE..COMMIT`. They are in the order in which they should land.
+These commits are in main's history, but none of their changes is in its files. So a merge brings nothing: go on from one with `git cherry-pick BASE..COMMIT`.
 
 | Work | Base | Commit | What it waits for |
 | --- | --- | --- | --- |
-| [Credit on every medium](design/credit.md#credit-on-every-medium) | `20066086` | `f1ba4e8f` | No refusals on unshared radios that have room, and the random worlds |
+| [One log of own messages](design/own-log.md) | `bb56e820` | `e4b6b302` | A way to keep them when a running copy is unpacked over a full folder |
 
 ## Every design note
 
@@ -35,7 +35,7 @@ These commits are in main's history, but none of their changes is in its files. 
 
 - [Where the time goes](design/where-the-time-goes.md). As of `d15e774e`.
 - [40,000 real processes, with throttled nodes](design/full-size-throttled.md). As of `ab5a61ca`.
-- [A path for each link, and one admission](design/path-and-room.md). Holds. Radios that share no air still have the older gate.
+- [A path for each link, and one admission](design/path-and-room.md). Holds.
 - [The first choices](design/first-version.md). Holds, but for the store and admission.
 - [What the fixes after `8177236a` cost](design/cost-of-correctness.md). As of `ffaca6a9`.
 - [Splitting the node into parts](design/node-parts.md). Holds.
@@ -82,7 +82,8 @@ These commits are in main's history, but none of their changes is in its files. 
 ### Overload
 
 - [Credit for status, pooled along the tree](design/credit.md). Holds.
-- [Admitting status by what is delivered](design/admission.md). Holds. [dearest-air](design/dearest-air.md) revises it for crowded air.
+- [One admission for every medium](design/one-admission.md). Holds.
+- [Admitting status by what is delivered](design/admission.md), and [by the dearest air](design/dearest-air.md). Their signs of delay hold. The fair rate was replaced by [one-admission](design/one-admission.md).
 - [The price of the dearest air](design/dearest-air.md). Holds.
 - [What got worse where air is plentiful](design/plentiful-air.md). Holds. It revises [admission](design/admission.md) where links take turns.
 - [A full radio](design/overload.md). Pulling holds. Refusal was replaced by [admission](design/admission.md).

@@ -15,7 +15,7 @@ before word of the queue shut the gate. The crowd's slowest phones then took in 
 
 The first fails because the origins still double what they hear within seconds, and they hear each other at once.
 
-**Why the second was not taken.** One phone's word then cuts every quiet origin's rate, and `TestWordOfDearAirCountsForACrowdOnlyWhereTheNodeHasSomeSignOfOne` fails.
+**Why the second was not taken.** One phone's word then cuts every quiet origin's rate, and the test of such a lie failed.
 Its ceiling is also under what twelve channels carry, so by that sum a mesh with room would refuse status.
 
 **Fix.** In a mesh of 251 to 1,499 nodes, an origin on free air believes word of a crowd in three ways. None goes under the floor that it had, so a liar can take no more than before.
@@ -54,4 +54,6 @@ So the bug did not show among 245, and among thousands the rule helps and is no 
 **On a valley.** `tidewater-mixed` was then run once with the rule, on `3aad1d37`. It kept every promise, and refused nothing. But its spread's p99 was 25.2 s, where the last run without the rule had 19, and saves took 13.6 s at the p99.
 That leaves a sixth of the deadline as slack, for a rule that is no cure, and `tidewater-heavy` was not run. So it was not taken.
 
-**Left** (`TestKnownBugWordOfAFarCrowdHoldsNoStatusAmongThousands`). Among thousands, the word has to tell shared air from a slow phone's. A mesh of up to 250 still needs a sign of its own.
+**Mended again,** with [one admission](../design/one-admission.md). The word now counts by how many phones are short of air, which the tree already counted for its side lanes (`TestWordOfACrowdCountsOnlyWhereManyPhonesBearItOut`).
+
+**Left** (`TestKnownBugWordOfAFarCrowdHoldsNoStatusAmongTenThousand`). A crowd of under a sixteenth of the mesh cannot be told from slow phones' neighbours.

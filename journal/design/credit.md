@@ -1,6 +1,6 @@
 # Credit for status, pooled along the tree
 
-Status goes by credit on shared air, and where a line or a processor reports its room. Unshared radios keep [the fair rate](admission.md).
+This is the first build, for shared air, lines and processors. [One admission](one-admission.md) took it to every medium, and has the latest figures.
 A model ran all the trials, in `sim` unless it says otherwise. Times are seconds. [The manual](../../docs/engineer/protocol.md#credit) has the rules as they are.
 
 ## The problem
@@ -176,14 +176,3 @@ Figures are the model's valley on seed 1, as the worst queue at a load of 4, and
 - That delay warns before the price does. The delay that was read then was twice the node's own price.
 - That the tree knows how many phones there are. In the town its count swings from 0.4 to 1.7 of the truth within seconds, as branches move.
 - That silence could count as a grant in a calm mesh. The prototype did so, and broke promises on `phone-surge` 601.
-
-## What is next
-
-1. **Run two more valleys, and the large `far-crowd` on 20 seeds** with and without `93e8823d`. Its farms know of the crowd, so credit could mend it, once one slow phone's word can be told from a crowd's. The gate's rule `priced` has lost its test, since that mesh now goes by credit.
-2. **The valley's step.** Its room must double in a few seconds, and only air that tells its load under a price of zero can make that safe. A phone's wait for air, before `usualDelay` is taken off, may do.
-3. **A steady 75 a second in the town** is 45 KB/s, and the dearest air then costs 1 to 4 s. Letting the room grow to a price of 3 refused 16% and not 24%, but took the full town's SOS from 5.7 to 9.6. The air has to carry more first.
-   One hot spot of a few phones sets that price. A price that a tenth of a town shares would be steadier.
-4. **Sudden overload on air that has never been full** breaks promises, with the gate and with credit: 800 a second on 12 channels. Until the air is found shared the gate is open, and SOS alone are 100 KB/s there. It was not traced.
-5. **`shelter` saves a third less than the gate did,** and its SOS are 1 to 2 s slower. It carries 20 KB/s, so the first guess overshoots.
-6. **Credit on every medium,** above, and then delete the gate. Until then `internal/mesh` has both.
-7. **Run the two lies that were not,** as strangers in the simulator.

@@ -54,4 +54,4 @@ The hard part is 40,000 origins that each send rarely, since a fair share for ea
 - Credit is held for pools of phones, and not by origins. A status claims it from a node a few hops up the tree.
 - A place reports all the fresh traffic that it can pass, and admission takes the SOS off. The tree carries a rate and a cause, and no age.
 - Air cannot measure its room, so every node gauges that from the tree's word of the price.
-- Unshared radios keep the fair rate. Claims do not reach far enough on Bluetooth.
+- Claims do not reach far enough on Bluetooth, so unshared radios have [a lot](one-admission.md) beside the purses.

@@ -57,7 +57,7 @@ With the bound it refuses 5, and `town-air` 1 refuses 1 for 150, with SOS at 8.0
 ## What is left
 
 - **`tidewater-air` is not mended,** and was not run to its end. In *short* the lines grow from 64 to 90 s, while the allowance is all used and backlog needs the air. Only what is refused after about 96 s had room.
-  `TestKnownBugHeavySendersLeaveALongValleyIdle` is a model of that.
+  A test of the gates modelled that, until [credit](one-admission.md) replaced them.
 - **A mesh in pieces may take room that is not there.** *Long* was in pieces from 52 to 88 s, and their trips were under 4 s. So the bound may not cure that run, which was not repeated.
 - **`bluetooth` uses its allowance,** so its cause is [another](plentiful-air.md#bluetooth-saves-less). `TestKnownBugFullBluetoothSavesLessStatusThanFits` shows it.
 - **The rule can overshoot.** In a model that tells no delay, 130 heavy senders save 1.12 of the mesh in the 26 s after a crowd stops, where they saved 0.78. That is 3 s of queue. `TestKnownBugHeavySendersTakeMoreThanACrowdLeaves` shows it.

@@ -52,6 +52,12 @@ func TestKnownBugOverloadedWorldsOfUnequalRadiosAreLate(t *testing.T) {
 	}
 }
 
+// Seventy-five origins begin together, where one status takes half a second of the room.
+func TestKnownBugSuddenOverloadOfVerySlowRadiosIsLate(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, draws.FirstMiss(t, 40, checked(lengthened(worlds.Random(worlds.Overload, 3)), wantOnlyLate)))
+}
+
 func TestKnownBugSomeHardWorldsAreLateOnMostDraws(t *testing.T) {
 	t.Parallel()
 	for seed, family := range map[int64]worlds.Family{7280: worlds.Overload, 20068: worlds.Overload, 7245: worlds.Unequal, 20001: worlds.Unequal} {

@@ -40,6 +40,9 @@ func (a *Admission) fillPurse() {
 
 // paid takes the credit for a status, if there is any. Otherwise it asks for that, and for the line behind it.
 func (a *Admission) paid(send part.Send) bool {
+	if a.presence.Alone() {
+		return true
+	}
 	bytes, weight := a.cost(send.Message), a.sender.Weight(a.Now.Seconds())
 	if a.Now > a.grantedAt+grantKept {
 		a.granted = 0
@@ -51,7 +54,7 @@ func (a *Admission) paid(send part.Send) bool {
 	case a.granted >= bytes:
 		a.granted -= bytes
 	case a.purse.Grant(bytes, weight):
-	case a.sender.Bold(a.Now.Seconds(), &a.word, bytes, float64(a.waitingBytes)) && mark.On("bold"):
+	case a.sender.Free(a.Now.Seconds(), &a.word, bytes, float64(a.waitingBytes), luck(send)):
 		a.purse.Count(bytes)
 	case luck(send) < a.word.Chance(bytes, (a.Now-max(a.wantedAt, send.At)).Seconds()) && mark.On("credit-floor"):
 	default:

@@ -28,6 +28,8 @@ type Meter struct {
 	arrived            bool
 }
 
+func seconds(s float64) time.Duration { return times(time.Second, min(s, time.Hour.Seconds())) }
+
 func times(d time.Duration, by float64) time.Duration { return time.Duration(by * float64(d)) }
 
 // Arrived takes how much later a fresh message came than the length of its way explains.

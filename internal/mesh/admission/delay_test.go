@@ -6,6 +6,8 @@ import (
 )
 
 // lateFor brings messages that are so late, and returns the delay in the end.
+const step = 100 * time.Millisecond
+
 func lateFor(m *Meter, period, late time.Duration) (delay time.Duration) {
 	for range period / step {
 		m.Arrived(late)

@@ -9,10 +9,12 @@ import (
 	"floodlight.example/floodlight/internal/support/mark"
 )
 
-// Where status goes by credit, one that gets none is refused within a second. It waits longer only while that is
+// A status that gets no credit is refused within a second. It waits longer only while that is
 // likely to end well: in a mesh that has room to spare, or in a burst whose line keeps moving.
 
 const (
+	// longestWait is within the 30 s after which an unanswered status counts as refused.
+	longestWait = 26 * time.Second
 	// quickWait is how long a status waits for credit in a full mesh.
 	quickWait = time.Second
 	// A line that still grows after burstLasts is no burst. Nor is any other, until calmAfter has passed with no refusal.
@@ -43,8 +45,8 @@ func (a *Admission) patience() time.Duration {
 	return longestWait
 }
 
-// offerForCredit saves or refuses a status, or reports that it is to wait.
-func (a *Admission) offerForCredit(send part.Send) (waits bool, err error) {
+// decideAtOnce saves or refuses a status, or reports that it is to wait.
+func (a *Admission) decideAtOnce(send part.Send) (waits bool, err error) {
 	if a.waiting.Len() == 0 {
 		if a.paid(send) {
 			return false, a.spend(send)
@@ -61,7 +63,7 @@ func (a *Admission) offerForCredit(send part.Send) (waits bool, err error) {
 	case takes <= a.patience():
 		return true, nil
 	case a.overloaded():
-		return false, a.refuse(reason.RefuseOverRate, a.gateWait(send))
+		return false, a.refuse(reason.RefuseOverRate, a.fairTurn(send))
 	default:
 		return false, a.refuse(reason.RefuseLineFull, takes)
 	}
@@ -75,13 +77,13 @@ func (a *Admission) givesUpAt() time.Duration {
 	}
 	stalled := quickWait + times(longestWait, mark.Or("spare-room-waits", a.word.Spare()*a.word.Spare(), 0))
 	if a.overloaded() {
-		return since + min(stalled, longestWait)
+		return since + min(stalled, burstLasts)
 	}
 	return min(max(since, mark.Or("moving-line", a.movedAt, 0))+stalled, since+longestWait)
 }
 
-// admitByCredit is Admit.
-func (a *Admission) admitByCredit() time.Duration {
+// Admit saves or refuses the waiting messages whose time has come, and returns when the next one's may.
+func (a *Admission) Admit() time.Duration {
 	for a.waiting.Len() > 0 {
 		switch due := a.givesUpAt(); {
 		case a.paid(a.oldest()):

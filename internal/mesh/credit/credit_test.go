@@ -3,6 +3,7 @@ package credit
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -24,7 +25,8 @@ func parts(r *rand.Rand, w Word) []float64 {
 }
 
 func randomWord(r *rand.Rand) Word {
-	return Word{Burst: 3, Room: 1000 * math.Exp2(10*r.Float64()), Lag: 6 * r.Float64(), Phones: 1 + r.Uint32N(1<<r.IntN(16))}
+	room := 1000 * math.Exp2(10*r.Float64())
+	return Word{Burst: 3, Room: room, Whole: room, Lag: 6 * r.Float64(), Phones: 1 + r.Uint32N(1<<r.IntN(16))}
 }
 
 func TestThePartsOfAnyTreeAddUpToOne(t *testing.T) {
@@ -71,9 +73,10 @@ func TestEndlessDemandGetsAboutTheRoom(t *testing.T) {
 		purses, paid, late := make([]Purse, len(all)), []float64{}, 0.0
 		for i := range int(seconds / step) {
 			paid = append(paid, drain(purses, all, float64(i)*step, w, bytes, 0))
-			if w.Heard *= math.Exp(-step / w.Memory()); i >= int(w.Lag/step) {
-				w.Heard += paid[i-int(w.Lag/step)] / w.Memory()
+			if i >= int(w.Lag/step) {
+				w.Hear(paid[i-int(w.Lag/step)], false)
 			}
+			w.Age(step)
 			if float64(i)*step >= seconds/2 {
 				late += paid[i] / (seconds / 2)
 			}
@@ -108,5 +111,44 @@ func TestOriginsThatAreAllDeniedGoWithoutCreditOnlyAsFastAsTheyHearEachOther(t *
 				t.Fatalf("seed %d: %.0f bytes had gone after %.1f s, before any could hear of a full mesh under %+v", seed, unheard, denied, w)
 			}
 		}
+	}
+}
+
+func TestLotLetsFewGoTogetherWhereOneStatusFillsTheRoom(t *testing.T) {
+	for bytes, want := range map[float64]int{100: 100, 1000: 20} {
+		gone := 0
+		for luck := range 100 {
+			if new(Sender).Free(0, &Word{Room: 1000, Open: true}, bytes, 0, (float64(luck)+0.5)/100) {
+				gone++
+			}
+		}
+		if gone != want {
+			t.Errorf("%d of 100 went, with %v bytes each", gone, bytes)
+		}
+	}
+}
+
+func TestPoolsThatKeepMovingPayNoMoreThanTheRoomOfAFullMesh(t *testing.T) {
+	const seconds, stays = 120, 8
+	w, paid := Word{Burst: 4, Room: 800, Heard: 800, Owed: 1000}, 0.0
+	purses, all := make([]Purse, fewestPools), slices.Repeat([]float64{1.0 / fewestPools}, fewestPools)
+	for now := range seconds {
+		if now%stays == 0 {
+			purses = slices.Repeat([]Purse{{at: float64(now)}}, fewestPools)
+		}
+		paid += drain(purses, all, float64(now), w, 500, 0)
+	}
+	if paid > w.Room*seconds {
+		t.Errorf("they paid %.0f bytes a second", paid/seconds)
+	}
+}
+
+func TestOneOfSeveralWithLongLinesIsLentNothing(t *testing.T) {
+	lends := func(own float64) bool {
+		w := Word{Room: 1000, Whole: 1000, Heard: 1000, Own: own, Phones: 50}
+		return w.Lends(8000, 20)
+	}
+	if alone, fifth := lends(1000), lends(200); !alone || fifth {
+		t.Errorf("the only sender is lent to: %t; one of five: %t", alone, fifth)
 	}
 }

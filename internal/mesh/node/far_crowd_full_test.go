@@ -11,12 +11,12 @@ import (
 	"floodlight.example/floodlight/internal/support/knownbug"
 )
 
-func TestKnownBugWordOfAFarCrowdHoldsNoStatusAmongThousands(t *testing.T) {
+func TestKnownBugWordOfAFarCrowdHoldsNoStatusAmongTenThousand(t *testing.T) {
 	saved := func(crowding uint8) int {
 		r := newRig(t, wifi)
 		crowd := r.link(wire.Child)
 		for _, told := range []uint8{0, crowding} { // side lanes are there before the air fills
-			crowd.amend = func(a *wire.Advert) { a.Size, a.Crowding = 4000, told }
+			crowd.amend = func(a *wire.Advert) { a.Size, a.Thrifty, a.Crowding = 10_000, 300, told }
 			r.run(settled)
 		}
 		return r.swamp(5 * time.Second)

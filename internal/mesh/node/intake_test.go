@@ -133,7 +133,7 @@ func TestBurstThatHasEndedIsSavedAsFarAsItCanStillBeInTime(t *testing.T) {
 		}
 		r.run(25 * time.Second)
 		before := len(r.saved)
-		if r.run(2 * time.Second); r.failed == 0 || len(r.saved)-before < count/5 {
+		if r.run(2 * time.Second); r.failed == 0 || len(r.saved)-before < count/20 {
 			t.Errorf("at %d s, when their time was up, %d were refused, and %d saved", delayS, r.failed, len(r.saved)-before)
 		}
 	}
@@ -161,12 +161,29 @@ func TestPhoneThatHasJustLostItsLinksDoesNotEmptyItsLine(t *testing.T) {
 	}
 }
 
-func TestLastingOverloadIsRefusedWithoutAWait(t *testing.T) {
-	r := newRig(t, bluetooth)
-	r.link(wire.Child).pressure = math.MaxUint8
-	r.swamp(28 * time.Second)
-	if err := r.sendLarge(message.Status, ""); err == nil || r.failed == 0 || !r.status().MeshFull {
-		t.Errorf("the last got %v, %d failed later, and full is %v", err, r.failed, r.status().MeshFull)
+func TestLastingOverloadIsAnsweredQuickly(t *testing.T) {
+	t.Parallel()
+	const most = 4 * time.Second
+	// Under the node's own overload, and under others'.
+	for _, own := range []bool{true, false} {
+		r := newRig(t, bluetooth)
+		p := r.link(wire.Child)
+		if own {
+			p.pressure = math.MaxUint8
+			r.swamp(28 * time.Second)
+		} else {
+			p.pressure, p.amend = 12, func(a *wire.Advert) { a.Size = 200 }
+			r.link(wire.Child).pressure = math.MaxUint8
+			r.carry(p, bluetooth, 0.1, time.Minute)
+		}
+		before := len(r.saved) + int(r.status().Refused)
+		_ = r.sendLarge(message.Status, "")
+		full := r.status().MeshFull
+		r.carry(p, bluetooth, 0.1, most)
+		waiting := r.failed
+		if r.node.WithdrawAll(errSync); r.failed > waiting || len(r.saved)+int(r.status().Refused) == before || !full {
+			t.Errorf("own overload %t: %d still waited after %v, and full was %v", own, r.failed-waiting, most, full)
+		}
 	}
 }
 

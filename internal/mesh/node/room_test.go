@@ -182,11 +182,23 @@ func TestBurstOverTheLimitOfWaitersIsSavedWhileItCanBeInTime(t *testing.T) {
 	}
 }
 
+func TestOneOfThousandsOnTheirOwnRadiosSavesWithoutAsking(t *testing.T) {
+	r := newRig(t, bluetooth)
+	p := r.parent(0, 20)
+	p.amend = func(a *wire.Advert) { a.Total = 4000 }
+	p.answerClaims(0)
+	r.carry(p, bluetooth, 0.2, settled)
+	must(t, r.send(message.Status))
+	if r.run(50 * time.Millisecond); len(r.saved) != 1 {
+		t.Error("it waited")
+	}
+}
+
 // inACrowd is a node among 4,000 that share their air, whose parent denies every claim.
 func inACrowd(t *testing.T) (*rig, *puppet) {
 	r := newRig(t, wifi)
 	p := r.parent(0, 20)
-	p.amend = func(a *wire.Advert) { a.Total, a.Crowding = 4000, math.MaxUint8 }
+	p.amend = crowdOf(4000, 4000, new(uint8))
 	p.answerClaims(0)
 	r.run(settled)
 	return r, p

@@ -124,49 +124,62 @@ func TestMessagesThatABreakHeldUpAreNoLoad(t *testing.T) {
 	}
 }
 
-func TestWordOfACrowdCountsOnlyOnceTheNodeHasFeltADelay(t *testing.T) {
-	saved := func(age time.Duration) int {
-		r := newRig(t, wifi)
-		p := r.link(wire.Child)
-		p.pressure, p.amend = math.MaxUint8, func(a *wire.Advert) { a.Crowding = math.MaxUint8 }
-		for r.run(settled); r.now < settled+3*time.Second; r.run(100 * time.Millisecond) {
-			p.pushAged(1, age)
-		}
-		return r.swamp(5 * time.Second)
-	}
-	if lie, felt := saved(0), saved(3*time.Second); 5*felt > lie {
-		t.Errorf("%d were saved on its word alone, and %d after late messages", lie, felt)
-	}
+// crowdOf has a parent tell of shared air, which some of the phones are short of.
+func crowdOf(phones, short uint32, price *uint8) func(*wire.Advert) {
+	return func(a *wire.Advert) { a.Total, a.Thrifty, a.Crowding, a.Price = phones, short, math.MaxUint8, *price }
 }
 
-func TestWordOfDearAirCountsForACrowdOnlyWhereTheNodeHasSomeSignOfOne(t *testing.T) {
-	saved := func(phones uint32, price uint8) int {
+func TestWordOfACrowdCountsOnlyWhereManyPhonesBearItOut(t *testing.T) {
+	t.Parallel()
+	saved := func(phones, short uint32, price uint8) int {
 		r := newRig(t, wifi)
 		p := r.link(0)
-		p.leads, p.amend = true, func(a *wire.Advert) { a.Total, a.Crowding, a.Price = phones, math.MaxUint8, price }
+		p.leads, p.amend = true, func(a *wire.Advert) {
+			if crowdOf(phones, short, &price)(a); phones > 1500 {
+				a.Flags |= wire.Wide
+			}
+		}
 		r.run(settled)
 		return r.swamp(5 * time.Second)
 	}
-	lie, cheap, dear := saved(10, math.MaxUint8), saved(4000, 0), saved(4000, 8)
-	if 3*dear > cheap || lie < cheap {
-		t.Errorf("%d were saved on one phone's word, and in a crowd %d on cheap air and %d on dear", lie, cheap, dear)
+	for phones, few := range map[uint32]uint32{100: 1, 500: 20, 4000: 100} {
+		if lie, crowd := saved(phones, few, math.MaxUint8), saved(phones, phones/3, 0); lie < 245 || 5*crowd > lie {
+			t.Errorf("among %d phones, %d were saved on the word of %d, and %d on that of a third", phones, lie, few, crowd)
+		}
+	}
+}
+
+func TestEachRiseOfThePriceSlowsStatusInACrowd(t *testing.T) {
+	t.Parallel()
+	last := math.MaxInt
+	for _, price := range []uint8{0, 2, 4, 6, 8} {
+		r := newRig(t, wifi)
+		p := r.link(0)
+		p.leads, p.amend = true, crowdOf(400, 300, &price)
+		p.answerClaims(0)
+		r.run(settled)
+		saved := r.swamp(25 * time.Second)
+		if saved >= last {
+			t.Errorf("%d were saved at a price of %d, and %d at the one below", saved, price, last)
+		}
+		last = saved
 	}
 }
 
 func TestPriceHoldsNoStatusWhileBacklogIsItsCause(t *testing.T) {
-	saved := func(old int) int {
+	saved := func(old int, dearest uint8) int {
 		r := newRig(t, wifi)
 		p, price := r.link(0), uint8(0)
-		p.leads, p.amend = true, func(a *wire.Advert) { a.Total, a.Crowding, a.Price = 4000, math.MaxUint8, price }
+		p.leads, p.amend = true, crowdOf(4000, 4000, &price)
 		for r.run(settled); r.now < settled+5*time.Second; r.run(100 * time.Millisecond) {
 			p.pushAged(old, wire.FreshFor+time.Second)
 		}
-		price = 8 // at which the room stops growing
+		price = dearest
 		r.run(500 * time.Millisecond)
 		return r.swamp(2 * time.Second)
 	}
-	if without, with := saved(0), saved(5); with < 2*without {
-		t.Errorf("%d were saved beside backlog, and %d without", with, without)
+	if without, with, cheap := saved(0, 6), saved(5, 6), saved(5, 0); with < cheap || 3*without > 2*with {
+		t.Errorf("%d were saved beside backlog, %d without, and %d on cheap air", with, without, cheap)
 	}
 }
 
@@ -185,21 +198,34 @@ func TestLateTurnHoldsStatusUntilTheNext(t *testing.T) {
 	}
 }
 
+// besideACrowd is a root on free air, one of whose branches is a crowd.
+func besideACrowd(t *testing.T, crowding uint8) (*rig, *puppet) {
+	r := newRig(t, wifi)
+	r.link(wire.Child)
+	crowd := r.link(wire.Child)
+	crowd.amend = func(a *wire.Advert) { a.Size, a.Thrifty, a.Crowding = 500, 300, crowding }
+	r.run(settled)
+	return r, crowd
+}
+
 func TestStatusGrowsSlowlyOnWordOfAFarCrowd(t *testing.T) {
-	saved := func(crowding uint8, breaks bool) (first, later int) {
-		r := newRig(t, wifi)
-		r.link(wire.Child)
-		crowd := r.link(wire.Child)
-		crowd.amend = func(a *wire.Advert) { a.Size, a.Crowding = 500, crowding }
-		if r.run(settled); breaks {
-			crowd.leave()
-		}
-		return r.swamp(5 * time.Second), r.swamp(20 * time.Second)
+	r, _ := besideACrowd(t, 0)
+	free := r.swamp(5 * time.Second)
+	r, _ = besideACrowd(t, math.MaxUint8)
+	if first, later := r.swamp(5*time.Second), r.swamp(20*time.Second); first == 0 || 3*first > 2*free || later < 5*first {
+		t.Errorf("%d were saved in 5 s and %d in the next 20, against %d in 5 s with no crowd", first, later, free)
 	}
-	free, _ := saved(0, false)
-	for _, breaks := range []bool{false, true} {
-		if first, later := saved(math.MaxUint8, breaks); first == 0 || later < first || 3*first > 2*free || later < 5*first != breaks { // a piece owes all that it saves
-			t.Errorf("%d were saved in 5 s and %d in the next 20, against %d in 5 s with no crowd. It has broken off: %t", first, later, free, breaks)
-		}
+}
+
+// The crowd must pass all of it on when it returns, and carries about the first guess.
+func TestPieceThatHasLostAFarCrowdSavesLittleUntilItIsForgotten(t *testing.T) {
+	r, crowd := besideACrowd(t, math.MaxUint8)
+	crowd.leave()
+	if saved := r.swamp(25 * time.Second); saved == 0 || saved*largeCost > 10*28_000 {
+		t.Errorf("%d were saved just after the break", saved)
+	}
+	r.run(2 * time.Minute)
+	if saved := r.swamp(5 * time.Second); saved < 245 {
+		t.Errorf("%d were saved two minutes later", saved)
 	}
 }

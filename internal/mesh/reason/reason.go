@@ -37,7 +37,7 @@ const (
 	PullCatchUp // a search found it
 
 	// Why a node refuses a send.
-	RefuseOverRate // the origin is over its fair rate, in an overload that has lasted
+	RefuseOverRate // the origin's line keeps growing, in an overload that has lasted
 	RefuseLineFull // more waits at the origin than the whole mesh could take in time
 	RefuseWaited   // it waited as long as it could, and the mesh was still full
 

@@ -41,6 +41,9 @@ func (p Phones) Delay(worst time.Duration, borneOut float64) time.Duration {
 	return time.Duration(float64(max(worst-usual, 0)) / min(max(usual.Seconds(), 0.5), 2))
 }
 
+// BorneOutBy reports whether word of shared air is believed, when so many of the phones are short of it.
+func (p Phones) BorneOutBy(some Phones) bool { return some >= max(p/16, 32) }
+
 // Small reports whether the origins of a flood can be counted quickly.
 func (p Phones) Small() bool { return p <= small }
 

@@ -1,0 +1,64 @@
+# One admission for every medium
+
+[Credit](credit.md) first ruled only shared air, lines and processors. Now it rules the phones' own radios too, and [the fair rate](admission.md) is gone.
+A model ran all the trials, in `sim`. Times are seconds. [The manual](../../docs/engineer/protocol.md#credit) has the rules as they are.
+
+## The problems
+
+1. After the boats' step, status in `tidewater-air` waited 12 s for credit though the air had room, and 4.8% was refused.
+2. There were two admissions, and rules by the mesh's size chose between them.
+3. Among 1,576 phones, `far-crowd` broke reach on two seeds of three.
+
+## The design
+
+- **One gauge.** The radios' room is gauged as the air's is, from a guess that they are sure to carry. It has no price, and a delay counts for more beside many SOS.
+- **A lot on the radios.** Claims go four hops on Bluetooth, and a pool has 128 phones. So a status goes unasked by a chance, which is 1 until too much is heard.
+  That is safe only where the room is under what the place carries, so that an overload is heard. Shared air and narrow places have no lot.
+- **One brake.** Every node runs a queue in its head, which fills with what it hears and drains at the room. That shuts the lot, and stops purses from stretching.
+- **Dry purses stretch.** Shares by use take 30 s to move in the valley. A dry purse now takes up to eight times its part of the unused room, and grows by e in 4 s on shared air.
+- **Untried air has more room, and grows more slowly:** 2.75 times a mean over 12 s, for twice one over 4. A step needs the first, and a far crowd the second.
+- **A crowd is believed by a count.** The tree already counted the phones that cannot afford side lanes. A sixteenth of the mesh, and 32, must be such.
+  Among 1,700 phones with mixed radios and no shared air, 22 were.
+- **The radios are slow to be called full.** A delay there often passes, so a status may wait 26 s until the lot has been shut for a while.
+
+## Each step
+
+*Far* is `far-crowd` 1, cut to 100 s. *Jump* is 700 phones on three channels at 40 a second, which are then offered 400 more for 18 s. Cells are the spread's p99, for one run or a few.
+
+| change | world | before | after |
+| --- | --- | --- | --- |
+| The floor is a crowd's once the count bears the word out. It was a fiftieth of a radio, which is more than a crowd carries | Far | 28.5 | 17.8 |
+| The mean is over 6 s more on untried air | Far | 17.8 | 5.9 |
+| | Jump, against the first build of credit | 14 to 19 | 12 to 14 |
+| Three times that mean, over 8 s more | Jump | 12 to 14 | **30 to 36, reach broken** |
+| A mesh is idle under a third of its room, and not half | Jump | 31 to 34 | 21 |
+| Purses stretch by e in 4 s, and not 1.5 | Jump | 23 to 27 | 21 |
+| 2.75 times, with purses of 2.5 s (**kept**) | Jump | 21 | 17 to 20 |
+| A delay counts for more beside SOS | `phone-surge` 1 to 3, seeds that broke reach | 1 | 0 |
+| Status waits for what four tenths of a radio could take, until a trouble has lasted | 69 plain random worlds, refused; the fair rate had 563 | 1,086 | 394 to 629 |
+| Where links take turns, a piece has a third of the room | 78 overloaded worlds, that broke reach | 3 | 0 or 1 |
+| Calm radios are tried a quarter beyond their measure | `TestLongFatPathIsFilled`, draws of 40 over 3 s | 13 | 4 |
+| A purse in a full mesh saves up before it overdraws | `overload` 3, draws of 10 that broke reach | 6 | **3**; the fair rate broke none of 16 |
+| What is lent to a burst at the end of its wait counts every origin that may have such a line | `buffers` 1015 and 1046, which have hubs, draws that broke reach | 10 of 10 | none of 12 |
+
+## What failed
+
+- **A lot that shuts at 4 s of the room, and not 2.** `phone-surge` broke reach on three seeds of six, for none.
+- **One that shuts at 0.7 s,** with the radios called full by the lot's chance and not its logarithm. `phone-town` refused 0.7 and 2.8%. That limit now applies only after a delay.
+- **Stopping the stretch by the node's own price** changed nothing in Jump.
+- **Twice the share for a heavy sender** made a long fat path no quicker to fill. The radio's rate was measured too low, and only a queue mends that.
+- **A lower chance for long status** did not mend `overload` 3 by itself. It was kept, since the fair rate had the same bound.
+
+## Wrong guesses
+
+- That stretching purses swamped Jump. It was the chance for denied status. With three times the load as room, a mesh never stopped looking idle.
+- That the valley's price or delay held its room down. The price was 0 before the boats and 1.0 after, and the delay was 0.
+- That a purse's debt bounds it. Pools move with the tree, and each new keeper could overdraw again.
+
+## What stands in the way
+
+**The first seconds on a very slow radio.** In `overload` 3 the room is 800 bytes a second, and each of twenty purses may overdraw by a status before anything is heard. With the lot that saved 30 KB in 8 s, where the fair rate saved 7.
+No one of these mended it: no lot, no stretch, purses of 2 s, a delay that counts for more, or an earlier end to overdrafts. A claim could carry its status's luck, so that a small purse overdraws by chance.
+
+**Air does not tell its load under a price of zero.** The valley's step takes it from 26 to 85%, and Jump starts at a price of zero too. Room for the first is a risk to the second.
+The time that a frame waits in the radio's own queue has no jitter in it, and might tell the two apart.
