@@ -109,14 +109,14 @@ func TestFramesThatWereGatheredShowOnlyALongerWait(t *testing.T) {
 }
 
 func TestJamOutlastsItsQueueAndThenFades(t *testing.T) {
-	if jam := waiting(40 * ms).listen(t).Jam(0); jam != 0 {
+	if jam := waiting(200 * ms).listen(t).Jam(0); jam > 50*ms {
 		t.Errorf("full air alone makes a jam of %v", jam)
 	}
 	p := waiting(0)
 	p.delay = func(frame int) time.Duration { return time.Duration(1-frame/50) * 250 * ms }
 	m := p.listen(t)
 	soon := m.Jam(0)
-	if m.Review(time.Minute, wifi/8, p.crowd); soon < 100*ms || m.Jam(0) != 0 {
+	if m.Review(time.Minute, wifi/8, p.crowd); soon < 150*ms || m.Jam(0) > 50*ms {
 		t.Errorf("the jam is %v after five seconds, and %v a minute later", soon, m.Jam(0))
 	}
 }
@@ -138,7 +138,7 @@ func TestWordOfFullAirDoesNotKeepItselfAlive(t *testing.T) {
 
 func TestDensityFollowsTheCensusInSteps(t *testing.T) {
 	m := medium.New(1, 20_000_000)
-	for _, c := range []struct{ phones, density float64 }{{0, 1}, {40, 0}, {66, 0}, {97.5, 0.5}, {102, 0.5}, {300, 1}} {
+	for _, c := range []struct{ phones, density float64 }{{0, 1}, {40, 0}, {66, 0}, {97.5, 0.5}, {102, 0.5}, {195, 2}, {400, 3}} {
 		if m.SetCensus(c.phones); m.Density() != c.density {
 			t.Errorf("among %v phones the density is %v", c.phones, m.Density())
 		}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/message"
-	"floodlight.example/floodlight/internal/mesh/sendqueue"
 	"floodlight.example/floodlight/internal/mesh/wire"
 )
 
@@ -65,14 +64,14 @@ func TestALinkThatIsOftenFirstIsGraftedOnlyWhereTimeIsShort(t *testing.T) {
 	}
 }
 
-func TestParentMayStallLongerOnCrowdedAirBeforeOthersAreAsked(t *testing.T) {
+func TestParentThatStallsOnCrowdedAirIsGivenTheUsualWait(t *testing.T) {
 	r := newRig(t, wifi)
 	parent, other := r.link(0), r.link(0)
 	parent.leads, parent.amend = true, func(a *wire.Advert) { a.Total, a.Depth, a.Crowding = 4000, 40, math.MaxUint8 }
 	other.amend = func(a *wire.Advert) { a.Distance = 1000 }
 	r.run(settled)
 	r.stream(parent, 10*time.Second)
-	if took := r.timeToGet(other.offer(wire.TypeHaveFresh, 1), func() { r.run(step) }); took < sendqueue.Below.Silence() || took > time.Second {
+	if took := r.timeToGet(other.offer(wire.TypeHaveFresh, 1), func() { r.run(step) }); took < time.Second || took > 2500*time.Millisecond {
 		t.Errorf("it was pulled after %v", took)
 	}
 }

@@ -30,7 +30,9 @@ const (
 	// waveBytes starts a wave before its time, since to wait would save little more air.
 	waveBytes = 9 << 10
 	// Off the way of the waves, a link gathers fresh status for freshGap, and control for controlGap. An SOS goes at once.
-	freshGap, controlGap = 20 * time.Millisecond, 100 * time.Millisecond
+	freshGap, controlGap = 60 * time.Millisecond, 100 * time.Millisecond
+	// The backbone has hundreds of hops on roads, so it gathers for roadGap there, and half as long again in a town.
+	roadGap = 20 * time.Millisecond
 	// backboneSilence is the longest on a link of the backbone. It has few links, and a break holds up many phones.
 	backboneSilence = 150 * time.Millisecond
 )
@@ -125,7 +127,9 @@ func (q *Queue) nextTurn(o *outlet) time.Duration {
 		return o.sentAt + medium.WavePeriod
 	case b != nil && !b.queues[freshSOS].empty():
 		return 0
-	case o.role == Backbone, b != nil && !b.queues[freshStatus].empty():
+	case o.role == Backbone:
+		return o.sentAt + time.Duration(float64(roadGap)*(1+q.medium.Density()/2))
+	case b != nil && !b.queues[freshStatus].empty():
 		return o.sentAt + freshGap
 	case b != nil:
 		return o.sentAt + medium.WavePeriod

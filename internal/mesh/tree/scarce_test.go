@@ -65,10 +65,14 @@ func TestAnOrphanOnAFullMediumAsksForNoCopies(t *testing.T) {
 
 // Phone c is half of its range from the root, and near b.
 func TestLeavesTakeShortLinksAndTheTrunkLongOnes(t *testing.T) {
-	for below, parent := range map[int]int{0: 1, 400: 0} {
+	for _, c := range []struct {
+		below   int
+		density float64
+		parent  int
+	}{{0, 0, 1}, {400, 0.5, 0}, {400, 3, 1}} {
 		m := meshLedByFirst(t, 3)
 		m.perform([]string{"link", "a-b-c-a"})
-		for i := 3; i < 3+below; i++ { // one at a time, so that none takes over as the root
+		for i := 3; i < 3+c.below; i++ { // one at a time, so that none takes over as the root
 			m.phones = append(m.phones, &phone{number: i})
 			for m.boot(i); m.label(m.phones[i]) > m.label(m.phones[0]); { // nor by lot
 				m.boot(i)
@@ -80,9 +84,9 @@ func TestLeavesTakeShortLinksAndTheTrunkLongOnes(t *testing.T) {
 			e.at.SetSignal(e.slot, link.Signal{DBm: -50, Readings: 10})
 		}
 		m.phones[2].SetSignal(m.end(2, 0).slot, link.Signal{DBm: -79, Readings: 10})
-		m.setLoad(tree.Load{Scarcity: 1, Density: 1})
-		if m.run(5 * time.Second); m.parent(m.phones[2]) != m.phones[parent] {
-			t.Errorf("with %d phones below it, the parent of c is %v", below, m.parent(m.phones[2]))
+		m.setLoad(tree.Load{Scarcity: 1, Density: c.density})
+		if m.run(5 * time.Second); m.parent(m.phones[2]) != m.phones[c.parent] {
+			t.Errorf("with %d phones below it at a density of %v, the parent of c is %v", c.below, c.density, m.parent(m.phones[2]))
 		}
 	}
 }
@@ -102,32 +106,68 @@ func TestBeaconsNameTheirHeartbeatInADeepTreeWithoutLanes(t *testing.T) {
 	}
 }
 
-// The first neighbour is three hops nearer the root than the second, and then its frames begin to wait.
-func TestDeepTreeOnScarceAirGoesRoundAJammedRelay(t *testing.T) {
+// way is a neighbour's offer to a leaf.
+type way struct {
+	hops uint32
+	dBm  float32
+}
+
+// leafBetween is a node on two links, of which the first has had a jam since the fourth of eight heartbeats.
+func leafBetween(t *testing.T, scarcity float64, ways [2]way, wait time.Duration, traffic float64) *phone {
+	node := newMesh(t, 1, 1).phones[0]
+	node.SetLoad(0, tree.Load{Scarcity: scarcity})
+	for s, w := range ways {
+		node.Linked(0, link.Slot(s))
+		node.SetSignal(link.Slot(s), link.Signal{DBm: w.dBm, Readings: 10})
+	}
+	for beat := uint32(1); beat <= 8; beat++ {
+		for s, w := range ways {
+			node.Heard(time.Duration(beat)*tree.Heartbeat, link.Slot(s), &wire.Advert{
+				Label: wire.Label{Rank: 9, Root: 1}, Beat: beat, Distance: w.hops * tree.Hop,
+			}, step)
+		}
+		if beat == 4 {
+			node.SetJam(0, wait, traffic)
+		}
+	}
+	return node
+}
+
+func TestTreeOnScarceAirGoesRoundAJammedRelay(t *testing.T) {
 	for name, c := range map[string]struct {
-		depth    uint32
-		crowding float64
+		scarcity float64
+		wait     time.Duration
 		parent   link.Slot
-	}{"free air": {200, 0, 0}, "shallow": {30, 1, 0}, "deep and scarce": {200, 1, 1}} {
-		node := newMesh(t, 1, 1).phones[0]
-		node.SetLoad(0, tree.Load{Scarcity: c.crowding})
-		for s := range link.Slot(2) {
-			node.Linked(0, s)
-			node.SetSignal(s, link.Signal{DBm: -40, Readings: 10})
-		}
-		for beat := uint32(1); beat <= 8; beat++ {
-			for s := range link.Slot(2) {
-				node.Heard(time.Duration(beat)*tree.Heartbeat, s, &wire.Advert{
-					Label: wire.Label{Rank: 9, Root: 1}, Beat: beat, Depth: c.depth, Distance: (20 + 3*uint32(s)) * tree.Hop,
-				}, step)
-			}
-			if beat == 4 {
-				node.SetJam(node.Parent(), 350*time.Millisecond)
-			}
-		}
-		if node.Parent() != c.parent {
+	}{"free air": {0, 400 * time.Millisecond, 0}, "full air alone": {1, 50 * time.Millisecond, 0}, "a jam": {1, 400 * time.Millisecond, 1}} {
+		if node := leafBetween(t, c.scarcity, [2]way{{20, -40}, {23, -40}}, c.wait, 0); node.Parent() != c.parent {
 			t.Errorf("%s: the parent is %d", name, node.Parent())
 		}
+	}
+}
+
+// A wait of 190 ms lets a link bring 86 KB a second. The second neighbour is 40 m away.
+func TestLeafLeavesAShortLinkOnlyIfItCannotKeepUp(t *testing.T) {
+	for name, c := range map[string]struct {
+		scarcity, traffic float64
+		parent            link.Slot
+	}{"free air": {0, 100_000, 0}, "light traffic": {1, 30_000, 0}, "too much": {1, 100_000, 1}} {
+		node := leafBetween(t, c.scarcity, [2]way{{20, -55}, {23, -80}}, 190*time.Millisecond, c.traffic)
+		if node.Parent() != c.parent || node.Jammed(0) != (c.parent == 1) || node.Jammed(1) {
+			t.Errorf("%s: the parent is %d, and the first link is jammed: %v", name, node.Parent(), node.Jammed(0))
+		}
+	}
+}
+
+// Phone b is 30 m from the root. Phone c is beside b, and 32 m from the root.
+func TestLeafHangsOnANearLeafWhoseAirIsSpentAnyway(t *testing.T) {
+	m := meshLedByFirst(t, 3)
+	m.perform([]string{"link", "a-b-c-a"})
+	for e, dBm := range map[*end]float32{m.end(1, 0): -77, m.end(2, 0): -77.5, m.end(2, 1): -50} {
+		e.at.SetSignal(e.slot, link.Signal{DBm: dBm, Readings: 10})
+	}
+	m.setLoad(tree.Load{Scarcity: 1})
+	if m.run(10 * time.Second); m.parent(m.phones[2]) != m.phones[1] {
+		t.Errorf("the parent of c is %v", m.parent(m.phones[2]))
 	}
 }
 

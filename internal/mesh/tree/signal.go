@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/link"
-	"floodlight.example/floodlight/internal/mesh/scale"
 	"floodlight.example/floodlight/internal/support/mark"
+	"floodlight.example/floodlight/radio"
 )
 
 // Long links make short paths, but take the most air and lose the most frames. A link's air is
@@ -24,21 +24,35 @@ func (t *Tree) SetSignal(s link.Slot, own link.Signal) {
 // Length is that of a link, by the readings of both its ends.
 func (t *Tree) Length(s link.Slot) float64 { return t.neighbours[s].length }
 
-// fare is what a link of some length would add to the node's distance.
+// fare is what a link of some length would cost the node, as a distance.
 func (t *Tree) fare(length float64) uint32 {
-	shared := fullFare/float64(t.size) + branchFare*t.load.Density/math.Sqrt(float64(t.size))
-	return uint32(t.load.Scarcity * length * (shared + length*(trunkFare*t.load.Density+edgeFare*length*length)))
+	return uint32(length * (t.share() + t.load.Scarcity*length*(trunkFare*t.load.Density+edgeFare*length*length)))
 }
 
-// SetJam gives the time that a neighbour's frames wait for its own radio. Where air is scarce that counts
-// as the hops that it would pay for, so the tree goes round a relay that has too much to send.
-// That takes dials, and is worth them only where jams add up.
-func (t *Tree) SetJam(s link.Slot, jam time.Duration) {
-	if !scale.Hops(t.Depth()).Long() {
-		jam = 0
-	}
-	t.neighbours[s].jam = uint32(t.load.Scarcity * Hop * float64(jam) / float64(hopTime))
+// share is the node's part in the fare of the longest link.
+func (t *Tree) share() float64 {
+	return t.load.Scarcity * (fullFare/float64(t.size) + branchFare*t.load.Density/math.Sqrt(float64(t.size)))
 }
+
+// sunk is the part of a link's fare that the node leaves out of its distance. That air is spent whether or not
+// another phone hangs on the node, which would otherwise pass over a near leaf for a far relay.
+func (t *Tree) sunk(s link.Slot) uint32 {
+	return uint32(mark.Or("sunk-fares", sunkPart, 0) * t.load.Scarcity * t.Length(s) * fullFare / float64(t.size))
+}
+
+// SetJam gives the time that a neighbour's frames wait beyond others', and the bytes a second of fresh
+// messages. Where air is scarce that counts as the hops that it would pay for. A link brings one burst in each such
+// wait, and a long one's bursts are small. So as it nears what it can carry, even a leaf leaves it for a longer one.
+func (t *Tree) SetJam(s link.Slot, wait time.Duration, traffic float64) {
+	n := &t.neighbours[s]
+	use := wait.Seconds() * traffic / radio.QueueBytes * max(1, (1+9*n.length)/2)
+	n.strain = mark.Or("strain", t.load.Scarcity, 0) * min(max(use-safeUse, 0), 1)
+	hops := float64(min(max(wait-usualWait, 0), worstJam)) / float64(hopTime)
+	n.jam = uint32(t.load.Scarcity*Hop*hops + strainLength*n.strain*n.strain*t.share())
+}
+
+// Jammed reports whether a link has lately come near what it can carry.
+func (t *Tree) Jammed(s link.Slot) bool { return t.neighbours[s].strain > jammedUse-safeUse }
 
 // SetQueue gives the time that fresh messages wait for a link, some time after the last call. Only the sender sees that
 // a link cannot keep up. So it charges a toll, for which the neighbour takes another parent, or dials one.

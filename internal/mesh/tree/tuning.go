@@ -36,15 +36,20 @@ const (
 	// fullFare is what the air of the longest link is worth to one phone.
 	// However many share it, it costs trunkFare in a town, where it holds up everybody's frames.
 	// On a road a trunk only keeps off the very edge of range, where the rate halves, by edgeFare; backbone.md.
-	fullFare, trunkFare, edgeFare = 300 * Hop, 5 * Hop, 0.8 * Hop
+	fullFare, trunkFare, edgeFare = 600 * Hop, 5 * Hop, 0.8 * Hop
 	// In a town its phones also share branchFare, by their square root. A branch saves few hops there, and there are many.
-	branchFare = 45 * Hop
+	branchFare = 90 * Hop
+	// sunkPart of fullFare is no part of a node's distance; backbone.md.
+	sunkPart = 0.6
 	// backboneSize is the phones below a link of the backbone; backbone.md.
 	backboneSize = 100
 	// Shared air is spent on a copy whoever sends it, so only a trunk keeps tolls: trunkTolls of them, from trunkSize phones.
 	trunkTolls, trunkSize = 0.2, 200
-	// A jam of hopTime counts as a hop; jams.md.
-	hopTime = 12 * time.Millisecond
+	// Links' waits differ by up to usualWait by chance. Each hopTime more counts as a hop, up to worstJam; jams.md.
+	usualWait, hopTime, worstJam = 50 * time.Millisecond, 12 * time.Millisecond, 350 * time.Millisecond
+	// A link whose traffic is over safeUse of what it can carry counts as longer, by strainLength times the square
+	// of the excess. From jammedUse it is not worth keeping as a spare; backbone.md.
+	safeUse, jammedUse, strainLength = 0.4, 0.65, 1.5
 	// A link's queue costs queueToll for each second beyond usualQueue, up to worstQueue. That fades over queueMemory; backbone.md.
 	queueToll, usualQueue, worstQueue, queueMemory = 40 * Hop, time.Second / 2, 3 * time.Second, 20 * time.Second
 	// A change of parent costs duplicates, so a link must be moveLength shorter to be worth one.
