@@ -24,6 +24,7 @@ A construction that knows every position, and where nothing breaks, takes 1.4 s 
 3. **Short links at once** (`medium`, `membership/census.go`, `tree/signal.go`). Once the air is known to be shared, leaves pay their whole fare everywhere. A count of the phones in range sets only the trunk's.
    A boat learns that the air is shared from beacons, before its first dial. A cluster of over 250 takes it from a quarter of its phones.
 4. **A toll for a queue** (`tree/signal.go`). A link whose fresh messages wait costs its child 40 hops for each second beyond a half. The child then takes another parent, or dials one.
+5. **Strain** (`tree/signal.go`, `membership/plan.go`). A link that nears what its channel lets it carry counts as longer, and is closed once it is spare. [The third round](#the-third-round-links-and-channels) has that, and better links.
 
 ## What the first build gave
 
@@ -211,6 +212,75 @@ That parent's own queue was short, so it charged no toll. One other message took
 
 An independent reader found that the test of what yields on full air fails with its earlier inputs: a wait of 80 ms, for 250 now, and ages of 8 s, for 20. Then 1,000 young status go, where 250 were allowed. That is the hundredfold room for status above.
 
+## The third round: links and channels
+
+### What the traces showed
+
+*Big* is one town of 4,000 on 3 km of road, with twelve channels and the valley's traffic. With no gate, seed 1 took 6.4 s, and its SOS 3.5.
+
+- **A link has a limit that the price does not show.** It brings one burst of at most 16 KB in each wait for its channel. From 80 to 90 s the centre's twelve channels were 52 to 100% full, around a mean of 78.
+  The phone that was last for 105 messages hung on a link of 8 m, whose bursts waited 194 ms. That is 80 KB/s, for 100 of fresh traffic.
+- **It stayed for want of a cheaper way.** Its jam and toll came to about 130 hops, and its next link, of 44 m, to as much. A tree can move only at a heartbeat, which is 4 s there, so it must leave before a queue forms.
+- **Strain makes the air dearer.** In the quarter at 75 a second, the mean rate of a link fell from 53 to 42 Mbit/s as the air filled, and duplicates rose to 7% of it.
+- **Upkeep has little left to give.** Of a phone's 7 bursts a second at 90 a second, 2.8 were waves, 2.0 went up and 1.6 were on spare links.
+
+### A screen of 25 switches
+
+There were 192 runs with no gate: the quarter at 68 a second, and its ground on twelve channels with 100 messages a second of twice the size. Each switch was on by lot, over six seeds.
+Cells are a fit's effects in percent. The standard errors are about 5, 4 and 0.6, since the 96 settings were each run twice. *Air* is the busiest place's mean from 40 to 120 s.
+
+| switch | p99 | mean spread | air |
+| --- | --- | --- | --- |
+| no filtered scans (**kept,** but for one in 30 s) | −12 | −13 | −3.1 |
+| twice the fares (**kept**) | −13 | −10 | −2.6 |
+| a node advertises 0.4 of a leaf's fare (**kept**) | −7 | −6 | −1.7 |
+| jams count in shallow trees too (**kept**) | −12 | −8 | +0.2 |
+| thrice `trunkFare` (**kept** in centres, as a density of up to 3) | −8 | −5 | −1.0 |
+| gaps of 60 ms on the way up and 40 on the backbone (**kept** in towns) | −10 | −5 | −0.6 |
+| a wave may be a third later | +8 | +10 | +0.7 |
+| backlog goes by the node's price, not its link's | +3 | +9 | +0.7 |
+
+Within the noise were waves of 400 ms or 13 KB, rarer adverts and control, shorter waits to pull, longer ones on long links, a memory of 14 s for signals, half the inertia, and a jam that multiplies the fare.
+**Only the choice of links saved air.** No timer saved over 1%.
+
+### Each part
+
+These have no gate, on seeds 1 to 3, which served for tuning. Cells are the p99 of any message. *Mid* is a town of 1,000 on twelve channels, with the doubled messages. *All* is the kept parts, with jams counted in full and no toll for a queue.
+
+| | *Mid* | the quarter at 75 a second |
+| --- | --- | --- |
+| before, but with jams counted | 5.3, 4.3, 3.6 | 20.7, 24.3, 18.2 |
+| the screen's other five | 3.9, 3.3, 3.3 | |
+| and strain | 3.2, 3.3, 3.4 | |
+| and jammed spare links closed | 2.4, 2.9, 2.7 | |
+| and a long link's strain counted higher, which is all | 3.0, 3.7, 5.5 | 5.5, 8.5, 5.2 |
+| all, but the whole fare is advertised | | 9.6, 11.1, 10.6 |
+| all, but none of it is | | 6.7, 11.9, 4.1 |
+| all, but two scans in 15 are filtered | | 10.2, 12.3, 7.5 |
+| all, but a jam counts as no hops | | 8.3, 15.4, 5.7 |
+| all, with fares of 3.5 times, and less inertia | 2.7, 2.4 | 6.2, 11.1, 10.0 |
+| all, with a jam counted beyond the neighbours' wait (**kept**) | 2.6, 3.0, 3.3 | 8.5, 11.3, 5.9 |
+| that, and no guess at a stopped parent (**kept**) | 2.6, 3.2, 2.4 | 5.7, 11.1, 5.6 |
+
+In the quarter, *air* fell from 75% to 62%.
+
+### What overload showed
+
+`far-crowd` took 13 to 14 s before, and 31 on seed 3. **With *all* and a shorter wait to pull, it broke reach on two seeds of four.** Every link is jammed there, so phones kept moving, and each move left a gap to be pulled over full air.
+So a jam counts only beyond the neighbours' wait, and less still once that is over 60 ms. The wait to pull is as it was. Seed 3 broke reach again without the toll for a queue, which no size of subtree makes small, so that stays too.
+
+The kept build, with credit, kept every promise on ten seeds. **It is slower there:** 11 to 26 s with a median of 15, and SOS 3.4 to 5.7. Credit alone took 10 to 13 and 2.5 to 3.9, on three of those seeds. No one part accounts for that.
+No fare within the top rate's 23 m was worse again, at 24 to 39 s, probably since jams then decide every choice.
+
+### What could not be deleted
+
+| without | result |
+| --- | --- |
+| the pace for status | Nothing in the quarter, but `shelter`'s SOS took 5.1 to 9.2 s, for 4.5 to 5.7 |
+| the toll for a queue | Nothing in the screen, but see above |
+| a link's own price for backlog; free air's batches | Slower in the screen, by 9% and 3% |
+| backlog's yielding to a relay's queue | 6.0, 7.6, 7.8 for 4.8, 9.6, 5.4, which settles nothing. Not tried in a deep tree |
+
 ## Not built
 
 **A backbone with a distance of its own.** The guess was that leaves' fares hide short cuts from the trunk. But once a trunk pays little on roads, its links there are 84 to 87 m, and the rate halves at 91.
@@ -220,8 +290,8 @@ So the best choice could save about a seventh of 423 hops, or 1.5 s. It needs a 
 
 ## What is next
 
-1. **Trace the valley's late phones in the middle of its two largest towns,** with a strip of one. At a price of 1 s a status waits 6 to 7 s to be pulled, so try that wait again there.
-2. **Even out the channels.** One is full while its neighbours are at 82%. A link that is dialled again draws a new one. Try counting jams in shallow trees too.
-3. **Delete.** Waves have added 703 lines to `internal/mesh`, and taken 186 away. Try the pace for status under overload, and credits and hurry in the valley: each may go.
-4. **Watch a parent from the first announcement.** A link that died while the mesh was idle has promised no waves, and its phones are 3.5 s late with the first messages. That is the p99 of a quiet quarter.
+1. **Trace the whole valley again.** Its last trace had 9.4 s of latency, airtime and waits on roads, which this round did not touch, and 10.7 s in towns and queues, which it did.
+2. **Find why `far-crowd` is slower.** Its slowest status spend 8 to 13 s waiting to be pulled. Its trunk leaves the crowd by links of 115 m, whose fare goes by the child's census, though their air is spent in the crowd.
+3. **Watch a parent from the first announcement.** A link that died while the mesh was idle has promised no waves, and its phones are 3.5 s late with the first messages. That is the p99 of a quiet quarter.
+4. **Find shared air sooner.** On 4 km of road with one town of 400, nobody took the air for shared until the boats came, and the busiest air was then 64% full of small frames on long links.
 5. **Strangers have two new lies,** which no test tells: the beacon's flag, which needs a quarter of a scan, and an age that puts an old message past its yielding.

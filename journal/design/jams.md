@@ -20,7 +20,7 @@ They took that for the price of the air, and stopped their backlog. All that lay
 ## The design
 
 - **The tree goes round a jam.** A link's delay beyond 50 ms counts in the distance, at 12 ms a hop. That one measure covers too many children, a slow rate and a full channel,
-  none of which a node can see. It fades over 30 s, or the tree would go back as soon as it had left. Only trees of 60 hops or more do this.
+  none of which a node can see. It fades over 30 s, or the tree would go back as soon as it had left. Only trees of 60 hops or more did this, until [the backbone's third round](backbone.md#the-third-round-links-and-channels).
 - **Links are shortened before the surge.** Air that is 60% full shows no wait, so such places kept links of 63 m until the boats came. Once a large cluster has given up its side lanes for thrift,
   every node counts six tenths of the worst crowding as its own. The worst alone would let one phone slow down a mesh on free air.
 - **No wait that saves nothing.** A link sends as soon as it has a full burst. Beyond six hops, gaps fall with the square of the way still to go, so their sum is bounded.
