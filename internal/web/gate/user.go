@@ -30,8 +30,12 @@ func FromOtherUser(ctx context.Context) bool {
 	return other
 }
 
-// KnownAsOwnUser reports whether OtherUser has already cleared the request's connection.
+// KnownAsOwnUser reports whether OtherUser has already cleared the request's connection, or has no need to.
 func KnownAsOwnUser(ctx context.Context) bool {
 	v, attended := ctx.Value(visitorKey{}).(*visitor)
-	return attended && v.ownUser.Load()
+	if !attended {
+		return false
+	}
+	_, tcp := v.RemoteAddr().(*net.TCPAddr)
+	return !tcp || v.ownUser.Load()
 }
