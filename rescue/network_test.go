@@ -10,6 +10,7 @@ import (
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/handover"
 	"floodlight.example/floodlight/internal/dispatch/roll"
+	"floodlight.example/floodlight/internal/web/api/schema"
 	"floodlight.example/floodlight/radio/inproc"
 	"floodlight.example/floodlight/rescue"
 )
@@ -76,6 +77,11 @@ func TestACutIsNamedWithEveryoneBeyondIt(t *testing.T) {
 		if got := (handover.Net{Stations: screen.Stations, Network: screen.Network}).Cuts()[0]; got != "CUT for 1 min: B – C. Not heard since: C, D. People inside: 212. Crews there: Boat 7." {
 			t.Error(got)
 		}
+		var report strings.Builder
+		c.check(handover.Text(&report, schema.Report{Desk: screen}, time.UTC))
+		if strings.Count(report.String(), "State: CUT OFF") != 2 || strings.Count(report.String(), "State: heard") != 2 {
+			t.Error(report.String())
+		}
 
 		for _, i := range []int{0, 2} {
 			c.check(c.nodes[i].Close())
@@ -134,5 +140,28 @@ func TestACutInCalmIsNamedAsSoon(t *testing.T) {
 		c.linksAfter(7*time.Hour+time.Minute, wholeChain)
 		c.check(c.nodes[4].Close())
 		c.linksAfter(70*time.Second, "Desk-A(ABC) A-B(BC) B-C(C) CxD cut:D")
+	})
+}
+
+func TestAStationThatHasUsedUpItsWordsIsNotTakenForCutOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newChain(t)
+		phone := must(floodlight.Open(floodlight.Config{Dir: t.TempDir(), Radio: c.air.NewRadio(inproc.DefaultLimits(99))}))
+		defer phone.Close()
+		c.air.SetRange(1, 99, true)
+		c.air.SetRange(5, 99, true)
+		time.Sleep(3 * time.Minute)
+		for i := range 10 { // the link from B to D comes and goes
+			c.air.SetRange(3, 5, i%2 == 0)
+			time.Sleep(33 * time.Second)
+		}
+		time.Sleep(80 * time.Second) // until long before the next regular word
+		c.link(4, false)
+		for range 30 {
+			if time.Sleep(5 * time.Second); len(c.desk(0).Network.Cuts) > 0 {
+				t.Fatalf("it names %+v", c.desk(0).Network.Cuts)
+			}
+		}
+		c.linksAfter(0, "Desk-A(ABC) A-B(BC) B-C(C)")
 	})
 }

@@ -110,7 +110,7 @@ func Lacks(s roll.Station) (lines []string) {
 
 func (c clerk) station(s roll.Station) []string {
 	return []string{
-		fmt.Sprintf("%s (%s, %s)", s.Name, s.Kind, s.ID), cmp.Or(when(s.Silent, "SILENT"), when(s.Own, "this node"), "heard"),
+		fmt.Sprintf("%s (%s, %s)", s.Name, s.Kind, s.ID), cmp.Or(c.net().State(s), when(s.Own, "this node"), "heard"),
 		join("\n", s.Place, position(s.At)), c.heard(s.Heard, s.QuietS), join("\n", Lacks(s)...), Vitals(s), c.net().Hears(s),
 	}
 }

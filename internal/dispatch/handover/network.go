@@ -35,6 +35,12 @@ func (n Net) Cuts() (lines []string) {
 	return lines
 }
 
+// State says if a station is cut off or silent, and is otherwise empty.
+func (n Net) State(s roll.Station) string {
+	cutOff := slices.ContainsFunc(n.Network.Cuts, func(cut roll.Cut) bool { return slices.Contains(cut.Beyond, s.ID) })
+	return join(", ", when(cutOff, "CUT OFF"), when(s.Silent, "SILENT"))
+}
+
 // Vitals are a station's power and occupancy.
 func Vitals(s roll.Station) string {
 	power := when(s.Power == roll.Mains, "plugged in") + when(s.Power == roll.Battery, "on battery")

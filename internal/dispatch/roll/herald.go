@@ -220,6 +220,7 @@ func (h *Herald) speak(ctx context.Context) error {
 		kind = floodlight.KindSOS
 	case due && (len(h.node.Status().Links) > 0 || h.gateway.Load() != nil):
 		h.news.ReserveN(now, 1)
+	case h.ears.missed && now.Sub(h.spoke) >= cutPatience/2: // whatever its ration, or the desk names a cut
 	case !w.news || !h.news.AllowN(now, 1) && (!w.ends || !h.receipts.AllowN(now, 1)) && (!loss || !h.losses.AllowN(now, 1)):
 		return nil
 	}
@@ -258,7 +259,7 @@ func (h *Herald) compose(ctx context.Context, s Setting, now time.Time) (w word,
 		if w.Seq = min(max(now.UnixMilli(), said.Seq+1), call.MaxSeq); w.Off {
 			return
 		}
-		w.former, w.vitals = v.FormerStations(), h.vitals(v, said, now)
+		w.former, w.vitals = v.FormerStations(), h.vitals(v, list, said, now)
 		w.Vitals = w.vitals.encode()
 		if v.Stirred(h.looked) || len(list.First(0)) > 0 {
 			h.stirred = now

@@ -15,6 +15,7 @@ import (
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/dispatch/index"
+	"floodlight.example/floodlight/internal/dispatch/notice"
 	"floodlight.example/floodlight/internal/support/power"
 )
 
@@ -89,6 +90,7 @@ type ears struct {
 	heard     map[short]time.Time // of each listed station
 	read      floodlight.Cursor
 	readAt    time.Time
+	missed    bool // readers take this station to be beyond a lost link
 
 	peers   map[short]*bond
 	supply  power.Supply
@@ -101,21 +103,35 @@ type bond struct {
 }
 
 // acquaint lets a believed station have an id that another claims too, and otherwise the one that was heard last.
-func (e *ears) acquaint(v *index.View, now time.Time) {
+func (e *ears) acquaint(v *index.View, list *notice.List, now time.Time) {
 	if e.heard != nil && (v.End() == e.read || now.Sub(e.readAt).Abs() < acquaintTime) {
 		return
 	}
 	e.byLink, e.byGateway, e.heard, e.read, e.readAt = map[uint32]short{}, map[uint16]short{}, map[short]time.Time{}, v.End(), now
-	all := v.Stations()
+	all, own, named := v.Stations(), shortOf(v.Reader().Identity), false
 	slices.SortFunc(all, func(a, b index.Station) int { return cmp.Or(credit(v, a)-credit(v, b), a.Heard.Compare(b.Heard)) })
 	for _, s := range all {
 		who := shortOf(s.Message.Origin)
 		if said, ok := parseVitals(s.Vitals); ok && !s.Message.Origin.Equal(v.Reader().Identity) {
 			e.byLink[said.linkID], e.byGateway[said.gatewayID], e.heard[who] = who, who, s.Heard
+			named = named || slices.ContainsFunc(said.peers, func(p peer) bool { return p.lost && p.who == own })
 		}
 	}
 	delete(e.byLink, 0)
 	delete(e.byGateway, 0)
+	e.missed = named && seemsUnheard(v, list)
+}
+
+// seemsUnheard reads the stations' words as a desk does.
+func seemsUnheard(v *index.View, list *notice.List) bool {
+	stations, _ := Call(v, list)
+	own := slices.IndexFunc(stations, func(s Station) bool { return s.Own })
+	if own < 0 {
+		return false
+	}
+	stations[own].Own = false
+	_, _, unheard := newGraph(stations, v.Reader().Now).cuts()
+	return unheard[own]
 }
 
 func credit(v *index.View, s index.Station) int {
@@ -136,9 +152,9 @@ func (e *ears) recall(said index.Station, now time.Time) {
 	}
 }
 
-func (h *Herald) vitals(v *index.View, said index.Station, now time.Time) vitals {
+func (h *Herald) vitals(v *index.View, list *notice.List, said index.Station, now time.Time) vitals {
 	e, status := &h.ears, h.node.Status()
-	if e.acquaint(v, now); e.peers == nil {
+	if e.acquaint(v, list, now); e.peers == nil {
 		e.recall(said, now)
 	}
 	if given := h.supply.Load(); given != nil {
