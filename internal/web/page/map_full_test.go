@@ -44,3 +44,29 @@ func TestCrewOpensACallFromAGridWithNoMapFile(t *testing.T) {
 	tapMap(crew, "#map", .5, .49)
 	crew.See("#sheet .card", "On the roof")
 }
+
+func TestAnAlertMovesNoPinFromUnderTheMouse(t *testing.T) {
+	_, p := newDesk(t)
+	p.say(call.Body{Text: "On the roof", Device: "hers", At: &call.Position{Lat: 38.314, Lon: -76.421}})
+	desk := p.openDesk(laptop)
+	painted(desk, "#map", water)
+	// The top of the call's mark on the screen, once the map is drawn at its present size.
+	const pins = `[...document.querySelectorAll("#map canvas")].flatMap((canvas) => {
+		const box = canvas.getBoundingClientRect(), data = canvas.getContext("2d").getImageData(0, 0, canvas.width || 1, canvas.height || 1).data, rows = [];
+		for (let i = 0; i < data.length; i += 4) if (data.subarray(i, i + 3).join() === "` + pin + `") rows.push(Math.floor(i / 4 / canvas.width));
+		return rows.length > 0 && Math.abs(box.height - document.querySelector("#map").clientHeight) < 2 ? box.top + rows[0] * box.height / canvas.height : [] })[0]`
+	const centred = `((box) => Math.abs(box.top + box.height / 2 - ` + pins + `) < 15)(document.querySelector("#map").getBoundingClientRect())`
+	desk.Until(centred)
+	browsertest.Eval[int](desk, `window.aiming = setInterval((function move() { document.querySelector("#map").dispatchEvent(new MouseEvent("mousemove")); return move })(), 100)`)
+	before := browsertest.Eval[float64](desk, pins)
+
+	p.say(call.Body{Text: "In a tree", Device: "his", Danger: call.Life})
+	p.say(call.Body{Text: "In a car", Device: "theirs"})
+	desk.See("#alerts", "In a car")
+	desk.Until(pins)
+	if after := browsertest.Eval[float64](desk, pins); math.Abs(after-before) > 2 {
+		t.Errorf("the pin has moved from %v to %v", before, after)
+	}
+	browsertest.Eval[any](desk, "clearInterval(aiming)")
+	desk.Until(centred)
+}

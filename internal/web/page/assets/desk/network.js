@@ -5,6 +5,9 @@ import { say } from "../words.js";
 
 /** @import { Cut, Desk, Link, Station } from "./shapes.js" */
 
+/** A station on a LAN loses all of its links at once, and who is beyond them matters more. */
+const mostNamed = 2;
+
 /** @type {(desk: Pick<Desk, "stations">, ids: string[]) => string[]} */
 const names = ({ stations }, ids) => ids.map((id) => isolated(stations.find((station) => station.id === id)?.name ?? id));
 
@@ -14,7 +17,8 @@ export const linkName = (desk, { from, to }) => names(desk, [from, to]).join(" â
 /** @type {(desk: Desk, cut: Cut) => string} */
 export function describeCut(desk, { links, beyond, for_s, people, crews, others }) {
   const there = [people && `${say.people(people)} inside`, crews && `the crews ${crews.map(isolated).join(", ")}`, others && `at least ${others === 1 ? "1 other node" : "some other nodes"}`].filter(Boolean);
-  return `${links.map((link) => linkName(desk, link)).join(" and ")} went down ${say.ago(for_s)}. Not heard since: ${names(desk, beyond).join(", ")}${there.length > 0 ? `, with ${there.join(" and ")}` : ""}.`;
+  const named = links.map((link) => linkName(desk, link));
+  return `${(named.length > mostNamed ? [named[0], `${named.length - 1} other links`] : named).join(" and ")} went down ${say.ago(for_s)}. Not heard since: ${names(desk, beyond).join(", ")}${there.length > 0 ? `, with ${there.join(" and ")}` : ""}.`;
 }
 
 /** @param {Desk} desk gives the ids of the stations that are beyond a cut */

@@ -16,7 +16,7 @@ function state({ unread, locked, unreceived, unseen }, unsent) {
   if (unread) return ["bad", `${unread} unread`];
   if (unsent) return ["bad", "yours is not sent yet"];
   if (locked) return ["warn", `${locked} that this desk has no key to yet`];
-  if (unreceived) return ["warn", "yours has not arrived"];
+  if (unreceived) return ["warn", "yours is not known to have arrived"];
   return unseen ? ["warn", "yours has arrived, and is not read"] : ["good", "all read"];
 }
 

@@ -19,6 +19,8 @@ import { drawn, layersOf, project } from "./marks.js";
 const fingerPx = 10;
 const scalePx = 60;
 const retryMs = 5000;
+/** For so long after a mouse has moved over the map, somebody may be about to click. */
+const aimMs = 3000;
 const fitting = { padding: [20, 50, 30, 50], maxZoom: 15 };
 
 export class Chart {
@@ -32,6 +34,8 @@ export class Chart {
   /** @type {number[] | undefined} those of the county's file */
   #bounds;
   #retry = 0;
+  /** @type {{timer: number, box: DOMRect, closely: boolean} | undefined} The ground stays where it is on the screen meanwhile. */
+  #aim;
 
   /**
    * @param {HTMLElement} element
@@ -44,7 +48,8 @@ export class Chart {
     element.replaceChildren(canvas, make("p", "legend", scale, this.#credit), make("p", "tools",
       tool("+", "zoomIn", () => this.#view.adjustZoom(1)), tool("−", "zoomOut", () => this.#view.adjustZoom(-1)), tool("▣", "showAll", () => this.#showAll())));
     for (const type of ["pointerdown", "wheel", "click"]) element.addEventListener(type, () => (this.#placed = true), { capture: true, passive: true });
-    this.#map.on("change:size", () => this.#follow(true));
+    element.addEventListener("mousemove", () => this.#aimAt(canvas), { passive: true });
+    this.#map.on("change:size", () => this.#resized(canvas.getBoundingClientRect()));
     this.#map.setTarget(canvas);
     this.#map.on("moveend", () => setText(scale, distance(scalePx * this.#metresPerPx)));
     this.#map.on("singleclick", ({ coordinate, pixel }) => {
@@ -77,13 +82,42 @@ export class Chart {
     this.#follow(true);
   }
 
+  /** @param {HTMLElement} canvas */
+  #aimAt(canvas) {
+    clearTimeout(this.#aim?.timer);
+    this.#aim = { box: canvas.getBoundingClientRect(), closely: false, ...this.#aim, timer: setTimeout(() => this.#follow(this.#endAim()), aimMs) };
+  }
+
+  /** Gives whether the map would have followed closely meanwhile. */
+  #endAim() {
+    const { timer, closely = false } = this.#aim ?? {};
+    clearTimeout(timer);
+    this.#aim = undefined;
+    return closely;
+  }
+
+  /** @param {DOMRect} box An alert changes only its height. */
+  #resized(box) {
+    const aim = this.#aim;
+    if (aim?.box.width === box.width) {
+      const lowerPx = (box.top + box.bottom - aim.box.top - aim.box.bottom) / 2;
+      this.#view.adjustCenter([0, -lowerPx * (this.#view.getResolution() ?? 0)]);
+      aim.box = box;
+    } else {
+      this.#endAim();
+    }
+    this.#follow(true);
+  }
+
   #showAll() {
+    this.#endAim();
     this.#placed = false;
     this.#follow(true);
   }
 
   /** @param {boolean} closely or it moves only for a mark that is out of view. One slip of a digit must not shrink the county to a dot. */
   #follow(closely) {
+    if (this.#aim) return void (this.#aim.closely ||= closely);
     const [within = [], anywhere = []] = [this.#bounds ? this.#marks.getFeaturesInExtent(this.#bounds) : [], this.#marks.getFeatures()].map((some) => some.filter((feature) => !feature.get("aside")));
     const extents = (within.length > 0 ? within : anywhere).map((feature) => feature.getGeometry()?.getExtent() ?? []);
     const all = extents.length > 0 ? extents.reduce(extend, createEmpty()) : this.#bounds;
