@@ -44,6 +44,18 @@ These figures are from when every word named only what was new. Fifty real nodes
 | An order and a call each minute, less the same with no stations | 1.41% | 0.66% |
 | The same with nothing taken off | 1.92% | not measured |
 
+With power, people and links in each word, `TestFiftyStationsTakeUnderAHundredthOfASlowRadio` gives these, in one run each. All but the first are less the same mesh with no stations.
+
+| share of 0.1 Mbit/s | `a5c5da7a`, without them | with them |
+| --- | --- | --- |
+| 10 orders in force, with the mesh's own upkeep | 1.05% | 1.12% |
+| The words alone | not measured | 0.60% |
+| The words alone, with an order and a call each minute | 1.23% | 1.39% |
+| The test's processor time, under load | 146 s | 210 s |
+
+So the aim of 1% is missed when busy, as it was before, and the new parts are under 0.2% of it. A station then speaks every 2 minutes, and each word repeats its name, place and up to 28 orders. Speaking every 3 would raise the alarm for a lacking order. Leaving the name and place out of most words has not been tried.
+The test grew from 61 to 79 minutes of 50 nodes, and 7% of its time is the heralds'.
+
 That is for each link of the tree, as with any message: a relay pays it once to hear and once for each child.
 Stations speak on multiples of the period, so that a resting mesh wakes once in 3 minutes, not every 3.6 s. The gain in battery was not measured.
 A node never gives up its own messages, so a station with no link keeps quiet, and a calm one speaks a tenth as often. The price is that a cut in calm shows only after 61 minutes, or 3 minutes after the next order.

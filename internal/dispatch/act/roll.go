@@ -149,7 +149,7 @@ func (w *Writer) ForgetStation(ctx context.Context, fingerprint string) error {
 				return s.Post, nil
 			}
 		}
-		return call.Post{}, unknown("the node lists no station %.40q", fingerprint)
+		return call.Post{}, unknown("the node lists no station with the fingerprint %.40q", fingerprint)
 	})
 }
 
