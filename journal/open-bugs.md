@@ -123,8 +123,7 @@ The testers were models, and so were the authors.
 | A crew's page does not survive a reload out of reach, under the node's own certificate | `TestKnownBugJobsDoNotOutlastAReloadUnderTheNodesOwnCertificate` | [Chromium allows no service worker there, and caches nothing](bugs/crew-reload-under-own-certificate.md). |
 | An address that she has left for a new pin stays unmarked among her words: in the desk's row, and in a call that continues hers | `TestKnownBugAnAddressThatSheHasLeftStaysAmongHerWords`, for the row | A message's text ends with its place. Only the card takes that off, and says "Was at". The row lacks the first place, and `wordsOf` in `call/repeat.go` repeats it as words. |
 | Only the browser that sent or withdrew an order is alerted when another desk's withdrawal or update crosses it | `TestKnownBugOnlyTheScreenThatSentAnOrderIsToldOfItsWithdrawal` | What it sent is in the browser's storage. The node could tell, as it does of calls. |
-| A new alert shifts the desk's map, so a click on a pin can choose another call or none | `TestKnownBugANewAlertShiftsTheDesksMap` | Give the alerts a fixed height, or ignore a click on a map that has just moved. |
-| After a restore into an empty folder, an open desk's screen alerts to old calls as new | no test | The browser's place in history is not one of the new folder's. |
+| A new alert shifts the desk's map, so on a touch screen a tap on a pin can choose another call or none | `TestKnownBugANewAlertShiftsTheDesksMap` | [It stays still under a mouse](bugs/alert-moves-the-map.md). Give the alerts a fixed height, or ignore a tap on a map that has just moved. |
 | A search of check-ins misses a telephone number in a name, if it adds a country's code or leaves out the area's | `TestKnownBugACountryCodeHidesANumberInACheckIn` | The search of calls allows for a country's code. |
 | After a wipe, a caller's alert that she has an SOS open stays beside the one that it is gone | no test | Seen once in a browser. |
 | A search of check-ins takes a pass over all calls' words for each different name that it finds | no test | [Notes](bugs/safe-beside-her-sos.md). Not timed past 20,000 calls. An index of callers' names would mend it. |

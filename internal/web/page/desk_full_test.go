@@ -38,6 +38,10 @@ func TestDeskFitsALaptopAndAPhone(t *testing.T) {
 	desk.Keys("m")
 
 	desk.Resize(browsertest.Narrow)
+	desk.Until(`innerWidth < 400`)
+	if rows := browsertest.Eval[int](desk, `new Set([...document.querySelectorAll("#panels button")].map((tab) => tab.offsetTop)).size`); rows != 2 {
+		t.Errorf("the tabs take %d rows", rows)
+	}
 	for _, panel := range []string{"list", "map", "crews", "stations", "orders", "call"} {
 		desk.Click(fmt.Sprintf("#panels [name=%s]", panel))
 		desk.Look("desk-narrow-" + panel)

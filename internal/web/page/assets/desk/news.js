@@ -12,6 +12,7 @@ import * as words from "../words.js";
 
 const { say } = words;
 const mostKept = 1000;
+const mostRemembered = 5000;
 const mostNamed = 3;
 /** Only so many of these alerts come before the desk's alarms. */
 const mostAhead = 2;
@@ -36,6 +37,8 @@ function earlierPlace() {
 
 export class News {
   #stored = new Stored("desk-news", { since: earlierPlace(), unseen: /** @type {Heard[]} */ ([]), more: false });
+  /** The ids of the words that have been acknowledged, since a restored node tells of them again. */
+  #acknowledged = new Stored("desk-news-seen", /** @type {string[]} */ ([]));
   /** @type {Map<string, number>} when this tab first showed each word */
   #shownMs = new Map();
 
@@ -50,14 +53,17 @@ export class News {
     if (!heard || heard.next === since || query.get("heard_since") !== since) return; // another tab has taken it in
     // Whoever ended a call had read its pleas.
     const left = unseen.filter(({ call, post }) => !heard.ended?.includes(call) || (post.id !== call && post.act !== "update"));
-    const all = [...left, ...heard.words.filter(({ post }) => !unseen.some((word) => word.post.id === post.id))];
+    const known = new Set([...unseen.map(({ post }) => post.id), ...(heard.words.length > 0 ? this.#acknowledged.get() : [])]);
+    const all = [...left, ...heard.words.filter(({ post }) => !known.has(post.id))];
     const kept = new Set([...all].sort((a, b) => Number(groupOf(a) === "new") - Number(groupOf(b) === "new")).slice(0, mostKept));
     this.#stored.set({ since: heard.next, unseen: all.filter((word) => kept.has(word)), more: more || heard.more === true || all.length > mostKept });
   }
 
   /** @param {(word: Heard) => boolean} seen */
   #forget(seen) {
-    this.#stored.edit((all) => (all.unseen = all.unseen.filter((word) => !seen(word))));
+    const ids = this.#stored.get().unseen.filter(seen).map(({ post }) => post.id);
+    this.#stored.edit((all) => (all.unseen = all.unseen.filter(({ post }) => !ids.includes(post.id))));
+    this.#acknowledged.set([...this.#acknowledged.get(), ...ids].slice(-mostRemembered));
   }
 
   /**
