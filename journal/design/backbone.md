@@ -270,7 +270,29 @@ In the quarter, *air* fell from 75% to 62%.
 So a jam counts only beyond the neighbours' wait, and less still once that is over 60 ms. The wait to pull is as it was. Seed 3 broke reach again without the toll for a queue, which no size of subtree makes small, so that stays too.
 
 The kept build, with credit, kept every promise on ten seeds. **It is slower there:** 11 to 26 s with a median of 15, and SOS 3.4 to 5.7. Credit alone took 10 to 13 and 2.5 to 3.9, on three of those seeds. No one part accounts for that.
-No fare within the top rate's 23 m was worse again, at 24 to 39 s, probably since jams then decide every choice.
+At `d0f0ca9b`, seeds 411 to 430 all kept every promise, in 8 to 35 s with a median of 16. **That margin is thin:** without credit's last changes, a draw of `TestStatusFromQuietAirDoesNotChokeAFarCrowd` broke reach, and with them it takes 29 s.
+Leaving 0.6 or 0.8 of `branchFare` out of the distance too changed nothing, on 5 and 15 seeds. No fare within the top rate's 23 m was worse again, at 24 to 39 s, probably since jams then decide every choice.
+
+### Where half of the valley's time goes
+
+This is its first 15 km: 25,533 phones with the two largest towns, and 100 messages a second of twice the size. It is one run with no gate, of a trial build that had no toll for a queue and still guessed at a stopped parent.
+**It is no figure for `tidewater-air`,** and the older mesh was not run on it. It kept every promise, with a p99 of 9.5 s, SOS 8.2 and heal 42. Columns are means of three or four slow messages, in seconds.
+
+| | slow SOS | slow status |
+| --- | --- | --- |
+| least, on idle radios | 1.8 | 1.9 |
+| 50% of phones; 90% | 4.0; 6.8 | 4.3; 7.3 |
+| **last phone** | **8.4** | **9.7** |
+| hops: on roads; in towns; in their centres | 185; 51; 27 | 185; 37; 27 |
+| latency, airtime, retries and syncs | 4.5 | 4.2 |
+| waiting for air | 1.8 | 1.8 |
+| gaps, paces and queues | 0.4 | 1.8 |
+| waiting to be pulled | 1.8 | 1.9 |
+
+The busiest air was 78 to 83% full from 70 to 90 s. The last phones were in the centres, behind one queue of 0.6 to 1.5 s or one pull of up to 3 s.
+
+**What stands in the way of the aims.** Hops alone are twice the least, since a trunk's links must be short enough to carry the traffic, and the last 60 or so are in towns. The whole valley is twice as long, so they leave little of 10 s for an SOS.
+The town's ground at 75 a second, with its boats, took 9.1 s and refused 1.9% of status on seed 401, with credit. Its busiest air was 96% full, so 100 a second is out of reach. The rest must come from links: their mean rate is about 50 Mbit/s, of 65.
 
 ### What could not be deleted
 
@@ -281,6 +303,8 @@ No fare within the top rate's 23 m was worse again, at 24 to 39 s, probably sinc
 | a link's own price for backlog; free air's batches | Slower in the screen, by 9% and 3% |
 | backlog's yielding to a relay's queue | 6.0, 7.6, 7.8 for 4.8, 9.6, 5.4, which settles nothing. Not tried in a deep tree |
 
+So the round added 39 lines to `internal/mesh`.
+
 ## Not built
 
 **A backbone with a distance of its own.** The guess was that leaves' fares hide short cuts from the trunk. But once a trunk pays little on roads, its links there are 84 to 87 m, and the rate halves at 91.
@@ -290,7 +314,7 @@ So the best choice could save about a seventh of 423 hops, or 1.5 s. It needs a 
 
 ## What is next
 
-1. **Trace the whole valley again.** Its last trace had 9.4 s of latency, airtime and waits on roads, which this round did not touch, and 10.7 s in towns and queues, which it did.
+1. **Trace the whole valley again.** Only half of it has been, since the third round.
 2. **Find why `far-crowd` is slower.** Its slowest status spend 8 to 13 s waiting to be pulled. Its trunk leaves the crowd by links of 115 m, whose fare goes by the child's census, though their air is spent in the crowd.
 3. **Watch a parent from the first announcement.** A link that died while the mesh was idle has promised no waves, and its phones are 3.5 s late with the first messages. That is the p99 of a quiet quarter.
 4. **Find shared air sooner.** On 4 km of road with one town of 400, nobody took the air for shared until the boats came, and the busiest air was then 64% full of small frames on long links.
