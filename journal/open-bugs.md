@@ -66,7 +66,7 @@ The testers were models, and so were the authors.
 
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
-| Where a crowd is under a sixteenth of the mesh, or under 32 nodes, status that is saved where the air is quiet can choke it, and come minutes late | `TestKnownBugWordOfAFarCrowdHoldsNoStatusAmongTenThousand` | [Fixed for larger crowds](bugs/far-crowd.md). Among mixed radios over a hundredth of the phones take their air for shared, so a count cannot tell a smaller one. |
+| Where a crowd is under a sixteenth of the mesh, or under 32 nodes, status that is saved where the air is quiet can choke it, and come minutes late | `TestKnownBugWordOfAFarCrowdHoldsNoStatusAmongTenThousand`, `TestKnownBugWordOfASmallCrowdHoldsNoStatusThoughTheNodeHasFeltADelay` | [Fixed for larger crowds](bugs/far-crowd.md). Among mixed radios over a hundredth of the phones take their air for shared, so a count cannot tell a smaller one. The second came with [one admission](design/one-admission.md): before it, a node believed any crowd once its own messages came late. |
 | [A full hub with one link](bugs/full-hub-with-one-link.md) passes a long history on slowly: 6,000 messages took 80 s to reach six desks | `TestKnownBugFerryPassesALongHistoryOnLate` | Each load of 1,536 waits for a round of turns. Larger loads would make [live SOS late again](bugs/ferry-makes-live-sos-late.md). |
 | [Hubs in series](bugs/hubs-in-series.md) are late on 9 seeds of 100 | `TestKnownBugHubsInSeriesAreLate` | A link between hubs that is worth less cured that, and made `rooftops` and `aachen` worse. |
 | [`aachen`](bugs/hubs-in-series.md) breaks reach | `TestKnownBugAachensWorstHubsAreLate` | Turns in order cannot keep it there. |
@@ -97,7 +97,8 @@ The testers were models, and so were the authors.
 | [Laptops that no UDP reaches](bugs/deaf-laptops-wait-for-turns.md) can wait over a minute for their first turn at a full node | `TestKnownBugLaptopsThatHearNoBeaconsWaitLongForTurns` | Fixed for later turns, and where only port 4746 is shut. Before its first link, such a laptop is like one that is alone. |
 | Where laptops are firewalled and [one opens its firewall](bugs/opened-firewall-waits.md), an SOS waits until one of them tries it: 5 and 36 s in two runs of thirty. Since that fix, a lone one beside a desk took 93 s in one run of 14 | `TestKnownBugLaptopThatOpensItsFirewallWaitsForItsTurn` | The first call is by chance. |
 | [Two nodes that share a weak network and a good one](bugs/stays-on-weak-path.md) stay on the weak one | `TestKnownBugDialStaysOnTheWeakerOfTwoPaths` | One attempt missed a cable that was put back, and trusted forged beacons. |
-| While a small mesh tells of a delay of 10 s or more, a burst of status that has ended is refused, where `b099ad5` saved a fifth | `TestKnownBugBurstThatHasEndedIsRefusedWhileANeighbourTellsOfALongDelay` | [Notes](design/eased-tests.md#left-to-try). |
+| While a small mesh tells of a delay of 7 s or more, nearly all of a burst of status that has ended is refused, where `b099ad5` saved a fifth | `TestKnownBugBurstThatHasEndedIsRefusedWhileANeighbourTellsOfALongDelay` | [Notes](design/eased-tests.md#left-to-try). It began at 10 s until [one admission](design/one-admission.md), which saves a fifteenth at 7 and 9 s. |
+| While others overload the phones' own radios, a light sender's status can be refused too | `TestKnownBugLightSenderIsRefusedWhileOthersOverloadTheRadios` | It came with [one admission](design/one-admission.md): the fair rate saved all four at once. The rig's other origins never yield. In the model of `credit`, 100 modest senders beside two runaways still save 95%. |
 
 ### Abuse, crowds and commands
 

@@ -15,7 +15,7 @@ before word of the queue shut the gate. The crowd's slowest phones then took in 
 
 The first fails because the origins still double what they hear within seconds, and they hear each other at once.
 
-**Why the second was not taken.** One phone's word then cuts every quiet origin's rate, and the test of such a lie failed.
+**Why the second was not taken.** One phone's word then cuts every quiet origin's rate, and `TestWordOfDearAirCountsForACrowdOnlyWhereTheNodeHasSomeSignOfOne` fails.
 Its ceiling is also under what twelve channels carry, so by that sum a mesh with room would refuse status.
 
 **Fix.** In a mesh of 251 to 1,499 nodes, an origin on free air believes word of a crowd in three ways. None goes under the floor that it had, so a liar can take no more than before.

@@ -5,9 +5,9 @@ import (
 	"time"
 )
 
-// lateFor brings messages that are so late, and returns the delay in the end.
 const step = 100 * time.Millisecond
 
+// lateFor brings messages that are so late, and returns the delay in the end.
 func lateFor(m *Meter, period, late time.Duration) (delay time.Duration) {
 	for range period / step {
 		m.Arrived(late)

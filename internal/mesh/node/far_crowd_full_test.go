@@ -24,3 +24,18 @@ func TestKnownBugWordOfAFarCrowdHoldsNoStatusAmongTenThousand(t *testing.T) {
 	free, crowded := saved(0), saved(math.MaxUint8)
 	knownbug.Shows(t, symptomIf(3*crowded > 2*free, "%d were saved at once, and %d with no crowd", crowded, free))
 }
+
+// Its own late messages bear the word out, but only the count of phones is asked.
+func TestKnownBugWordOfASmallCrowdHoldsNoStatusThoughTheNodeHasFeltADelay(t *testing.T) {
+	saved := func(age time.Duration) int {
+		r := newRig(t, wifi)
+		p := r.link(wire.Child)
+		p.pressure, p.amend = math.MaxUint8, func(a *wire.Advert) { a.Crowding = math.MaxUint8 }
+		for r.run(settled); r.now < settled+3*time.Second; r.run(100 * time.Millisecond) {
+			p.pushAged(1, age)
+		}
+		return r.swamp(5 * time.Second)
+	}
+	lie, felt := saved(0), saved(3*time.Second)
+	knownbug.Shows(t, symptomIf(5*felt > lie, "%d were saved on its word alone, and %d after late messages", lie, felt))
+}

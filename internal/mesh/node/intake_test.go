@@ -161,6 +161,15 @@ func TestPhoneThatHasJustLostItsLinksDoesNotEmptyItsLine(t *testing.T) {
 	}
 }
 
+func TestLastingOverloadIsRefusedWithoutAWait(t *testing.T) {
+	r := newRig(t, bluetooth)
+	r.link(wire.Child).pressure = math.MaxUint8
+	r.swamp(28 * time.Second)
+	if err := r.sendLarge(message.Status, ""); err == nil || r.failed == 0 || !r.status().MeshFull {
+		t.Errorf("the last got %v, %d failed later, and full is %v", err, r.failed, r.status().MeshFull)
+	}
+}
+
 func TestLastingOverloadIsAnsweredQuickly(t *testing.T) {
 	t.Parallel()
 	const most = 4 * time.Second

@@ -149,6 +149,20 @@ func TestWordOfACrowdCountsOnlyWhereManyPhonesBearItOut(t *testing.T) {
 	}
 }
 
+func TestWordOfDearAirCountsForACrowdOnlyWhereTheNodeHasSomeSignOfOne(t *testing.T) {
+	saved := func(phones uint32, price uint8) int {
+		r := newRig(t, wifi)
+		p := r.link(0)
+		p.leads, p.amend = true, func(a *wire.Advert) { a.Total, a.Crowding, a.Price = phones, math.MaxUint8, price }
+		r.run(settled)
+		return r.swamp(5 * time.Second)
+	}
+	lie, cheap, dear := saved(10, math.MaxUint8), saved(4000, 0), saved(4000, 8)
+	if 3*dear > cheap || lie < cheap {
+		t.Errorf("%d were saved on one phone's word, and in a crowd %d on cheap air and %d on dear", lie, cheap, dear)
+	}
+}
+
 func TestEachRiseOfThePriceSlowsStatusInACrowd(t *testing.T) {
 	t.Parallel()
 	last := math.MaxInt
@@ -180,6 +194,9 @@ func TestPriceHoldsNoStatusWhileBacklogIsItsCause(t *testing.T) {
 	}
 	if without, with, cheap := saved(0, 6), saved(5, 6), saved(5, 0); with < cheap || 3*without > 2*with {
 		t.Errorf("%d were saved beside backlog, %d without, and %d on cheap air", with, without, cheap)
+	}
+	if without, with := saved(0, 8), saved(5, 8); with < 2*without {
+		t.Errorf("at the price that stops the room growing, %d were saved beside backlog, and %d without", with, without)
 	}
 }
 
