@@ -4,9 +4,9 @@ With one resident in ten running the app, the valley is hundreds of islands, and
 
 The yardstick is *the sparse county*: 3,500 phones along 30 km, 20 gateways with a range of 9 km and 5 to 35% loss, about 70 timed SOS in 22 minutes, of which a third come in one minute, and two gateways that crash. County spread had to be at most 110 s at p50 and 340 s at p99, which is the worst call. The target was 60 and 240.
 
-**The result is at the line.** At `bc6fbe6e`, in the whole simulation, seeds 1 to 3 have medians of 84 s and 325 s, and three unseen seeds 84 s and 288 s. No call was missed. At `61b983e9` they were 90 and 362, and 88 and 335. Most of that gain in p99 may be luck: on many runs of gateways alone it is 2%, and the median is about 335 s. So another three seeds would be within 340 s only a little over half of the time. The target is out of this design's reach.
+**The bounds on spread hold, with little to spare.** At `2ccdd09f`, in the whole simulation, seeds 1 to 3 have medians of 88 s and 274 s, and three unseen seeds 108 s and 277 s. No call was missed. At `bc6fbe6e` they were 84 and 325, and 84 and 288 on three others. Much of that is luck: on many runs of gateways alone, p99 fell by 5%, to 287 s. By those, I expect about one set of three seeds in eight to pass 340 s. The target is out of this design's reach.
 
-Seed 1's idle load is calls that boats brought to a gateway in the last six minutes.
+**Idle load passed 2% on three of those six seeds,** at 2.6 to 5.8%. On seed 1 that was traced: boats bring calls to a gateway in each of the last three periods. The other two were not traced. With no boats, 1 run of 320 passed 2%, and the mean is 0.7%.
 
 ## The roofline
 

@@ -88,11 +88,13 @@ At `8e28cae4` or just before, on the overloaded machine. Real loads lasted 90 s,
 
 A drill of two groups of ten, joined by a phone of 0.1 Mbit/s and offered 20 messages a second, kept every promise. It saved 475 of 1,800, with a spread p99 of 8.1 s.
 
-`sparse-lines` kept every promise, and refused nothing, on six seeds. Its targets are a spread p50 of 6 s and an SOS p99 of 20 s. **New seeds miss the first,** as the 32 of [paths](paths.md#figures) did. Why was not traced: `bench/gap` is the place to start.
+`sparse-lines` has targets of 6 s for its spread p50, and 20 s for its SOS p99. Most new seeds missed the first, because of [broken bridges](slow-breaks.md#a-broken-bridge). These are seeds 1 to 3 and 6603 to 6635. Every run kept every promise, and refused nothing.
 
-| seeds | spread p50 | SOS p99 |
-| --- | --- | --- |
-| 1, 2, 3 | 6.2, 5.4, 5.6 s | 16.6, 14.2, 16.5 s |
-| 6451, 6452, 6453 | 8.9, 6.4, 7.4 s | 26.5, 19.0, 18.7 s |
+| commit | spread p50 | runs over 6 s | SOS p99 | runs over 20 s |
+| --- | --- | --- | --- | --- |
+| `a5c5da7a` | 6.9 s, 4.9 to 9.6 | 23 of 36 | 19 s, 14 to 27 | 12 |
+| `433711f5` | 5.3 s, 4.6 to 7.4 | 8 of 36 | 14 s, 8.9 to 23 | 2 |
 
-The towns and valleys were not compared before and after this work, and no hostile node of the simulator makes its link seem narrow or thin.
+So a median of three seeds still misses the p50 about one time in eight.
+
+The towns and valleys were not compared before and after this work.
