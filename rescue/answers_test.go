@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -66,14 +67,7 @@ func TestAnswersHaveTheReadersOfHerSealedDetails(t *testing.T) {
 func TestEachCallerOfARowReadsItsAnswers(t *testing.T) {
 	inSealingParish(t, func(p *parish) {
 		ann, bob, boat := p.add(), p.add(), p.desk.enrol(p.add(), act.Enrolment{Name: "Boat 7"})
-		main, duplicate, open := ann.calls("", private, ""), bob.calls("", private, ""), bob.sos("open")
-		seals := func() (does bool) {
-			boat.read(func(v *index.View) {
-				g, _ := v.Group(main, 0)
-				does = g.SealsAnswers()
-			})
-			return does
-		}
+		main, duplicate := ann.calls("", private, ""), bob.calls("", private, "")
 		p.desk.say("", duplicate, call.Intent{Act: call.Join, Into: main.String()})
 		boat.say("", main, call.Intent{Act: call.OnMyWay, Text: "Ortiz one"})
 		boat.say("", main, call.Intent{Act: call.Note, Text: "Ortiz two"})
@@ -88,23 +82,77 @@ func TestEachCallerOfARowReadsItsAnswers(t *testing.T) {
 			})
 		}
 		p.wantHidden("38.314", "Ortiz")
-
-		// A call with nothing sealed has no key, and its caller must still be reached.
-		sealed := seals()
-		p.desk.say("", open, call.Intent{Act: call.Join, Into: main.String()})
-		if _, err := p.desk.Writer.Act(p.t.Context(), main, speaker(""), call.Intent{Act: call.Note, Text: "hush", Words: call.ForCounty}, ""); !errors.Is(err, call.ErrMalformed) {
-			t.Errorf("words that cannot all be sealed give %v", err)
-		}
-		p.desk.say("", main, call.Intent{Act: call.Note, Text: "Go to the roof"})
-		bob.read(func(v *index.View) {
-			if c, _ := v.Call(open, 99); !sealed || len(c.Replies) != 1 || c.Replies[0].Text != "Go to the roof" {
-				t.Errorf("the open call has %+v", c.Replies)
-			}
-		})
-		if seals() {
-			t.Error("the crew is told that its words will be sealed")
-		}
 	})
+}
+
+// said is all the answers that a node can read on one call.
+func (m *member) said(id floodlight.ID) (all string, keyless []string) {
+	m.read(func(v *index.View) {
+		g, _ := v.Group(id, 99)
+		all, keyless = fmt.Sprint(g.Replies, g.Assignments), g.Keyless()
+	})
+	return all, keyless
+}
+
+func TestARowWithAnOpenCallHasSealedAnswersThatItsCallerReads(t *testing.T) {
+	for _, openLeads := range []bool{false, true} {
+		for _, away := range []bool{false, true} {
+			t.Run(fmt.Sprint(openLeads, away), func(t *testing.T) {
+				inSealingParish(t, func(p *parish) { answerMixedRow(p, openLeads, away) })
+			})
+		}
+	}
+}
+
+func answerMixedRow(p *parish, openLeads, away bool) {
+	ann, bob, stranger := p.add(), p.add(), p.stranger()
+	joe := p.desk.enrol(p.add(), act.Enrolment{Name: "Joe", Role: call.RoleVolunteer})
+	sealed, open := ann.calls("", private, ""), bob.sos("open")
+	main, duplicate := sealed, open
+	if openLeads {
+		main, duplicate = open, sealed
+	}
+	if _, err := p.desk.Writer.Act(p.t.Context(), open, speaker(""), call.Intent{Act: call.Note, Text: "hush", Words: call.ForCounty}, ""); !errors.Is(err, call.ErrMalformed) {
+		p.t.Errorf("words that nobody could read give %v", err)
+	}
+	bob.reach(!away)
+	p.desk.say("", duplicate, call.Intent{Act: call.Join, Into: main.String()})
+	p.desk.say("", main, call.Intent{Act: call.Assign, Crew: joe.signOn("", "Joe"), Text: "Ask for Ortiz"})
+	joe.say("", main, call.Intent{Act: call.OnMyWay, Text: "Ortiz one"})
+	p.desk.say("", main, call.Intent{Act: call.Note, Text: "Ortiz two", Words: call.ForCounty})
+	if _, keyless := p.desk.said(main); (len(keyless) == 1) != away {
+		p.t.Errorf("the clerk is told that %v cannot read them", keyless)
+	}
+	_, err := p.desk.Writer.Act(p.t.Context(), open, speaker(""), call.Intent{Act: call.Note, Text: "Is Ortiz with you?"}, "")
+	if errors.Is(err, call.ErrMalformed) != (away && !openLeads) {
+		p.t.Errorf("a note to the open call gives %v", err)
+	}
+	bob.reach(true)
+	p.settle()
+	joe.say("", main, call.Intent{Act: call.Note, Text: "Ortiz three"})
+	hers, _ := ann.said(sealed)
+	his, _ := bob.said(open)
+	if job := fmt.Sprint(joe.row(main)); !strings.Contains(job, "Ask for Ortiz") || joe.row(main).Coming != 1 {
+		p.t.Errorf("the volunteer has %s", job)
+	}
+	for _, words := range []string{"one", "two", "three"} {
+		if strings.Count(hers, "Ortiz "+words) != 1 || strings.Contains(his, "Ortiz "+words) != (!away || words == "three") {
+			p.t.Errorf("of %q, she reads %s\nand he %s", words, hers, his)
+		}
+	}
+	p.wantHidden("38.314", "Ortiz")
+
+	// By itself it has nothing to hide, and its node sends its key only once.
+	p.desk.say("", duplicate, call.Intent{Act: call.Split})
+	before := bob.Node.Status().End
+	bob.restart(func() error { return nil })
+	if p.settle(); slices.ContainsFunc(must(bob.Node.History(before, 99)).Entries, func(e floodlight.Entry) bool { return call.Parse(e.Body).Act == call.Sealed }) {
+		p.t.Error("it has sent another key")
+	}
+	p.desk.say("", open, call.Intent{Act: call.Note, Text: "Go to the roof"})
+	if all, _ := stranger.said(open); !strings.Contains(all, "Go to the roof") {
+		p.t.Errorf("a neighbour reads %s", all)
+	}
 }
 
 // failing has room for only so many more messages.

@@ -63,7 +63,7 @@ func (w *Writer) compose(ctx context.Context, id floodlight.ID, r record, who ca
 	if !call.IsDesksNote(r.reader, body, in.Side) && (in.Act == call.Note || call.IsHers(id, r.posts, r.reader, body)) {
 		if in.Act == call.Cancel || in.Act == call.Resolved {
 			others, err = w.withHerEnd(ctx, id, r, who, in)
-		} else if body.Boxes != "" {
+		} else if body.Boxes != "" || who.InRow && body.Withheld() {
 			readErr := w.index.Read(func(v *index.View) { others, err = toOtherCallers(v, who, in, body, nil) })
 			err = cmp.Or(readErr, err)
 		}
@@ -90,9 +90,10 @@ func (w *Writer) compose(ctx context.Context, id floodlight.ID, r record, who ca
 		default:
 			g, _ := v.Group(id, math.MaxInt)
 			body.Singly = in.Act == call.Close && g.Main != nil
-			if others, err = alongWith(v, &g, who, in, body); err == nil && in.Act == call.OnMyWay && body.Boxes != "" {
-				others, err = toOtherCallers(v, who, in, body, others)
-			}
+			others, err = alongWith(v, &g, who, in, body)
+		}
+		if err == nil && (in.Act == call.OnMyWay && body.Boxes != "" || who.InRow && body.Withheld() && slices.Contains(forWholeRow, in.Act)) {
+			others, err = toOtherCallers(v, who, in, body, others)
 		}
 	})
 	return body, others, cmp.Or(readErr, err)
@@ -187,8 +188,11 @@ func alongWith(v *index.View, g *index.Group, who call.Speaker, in call.Intent, 
 	return bodies, nil
 }
 
+var forWholeRow = []call.Act{call.Assign, call.OnMyWay, call.Withdraw}
+
 // toOtherCallers adds a crew's sealed words, as a note, to each open call of the row that does not get them otherwise.
-// Its caller is shown what the crew says on the others, and lacks their keys.
+// Its caller is shown what the crew says on the others, and lacks their keys. It does so too with words forWholeRow that a call
+// with no key goes without, so that the desks and crews still have them.
 func toOtherCallers(v *index.View, who call.Speaker, in call.Intent, body call.Body, bodies []call.Body) ([]call.Body, error) {
 	g, _ := v.Group(body.Call, math.MaxInt)
 	if in.Act == call.Note && !g.CountsOn(crewOn(v, &g.Call, body.Device)) {

@@ -225,6 +225,9 @@ func composeAll(v *index.View, targets []target, who call.Speaker, in call.Inten
 	for _, t := range targets {
 		in.Version, who.Run = t.version, call.NewRun()
 		body, err := composeSealed(t.id, v.Posts(t.id), v.Reader(), who, in)
+		if err == nil && body.Act == call.Note && body.Withheld() { // it would say nothing
+			continue
+		}
 		if err == nil {
 			bodies = append(bodies, body)
 		} else if !errors.Is(err, call.ErrEnded) && !errors.Is(err, call.ErrNotClosed) && !errors.Is(err, call.ErrNotFound) {

@@ -25,7 +25,7 @@ const (
 // KeepKeys passes round the keys by which calls are sealed, until ctx or the node ends. A desk begins that once it is
 // a station, or has enrolled somebody.
 func (w *Writer) KeepKeys(ctx context.Context, isStation func() bool) {
-	var k keeper
+	k := keeper{keyed: map[floodlight.ID]bool{}}
 	var pause time.Duration
 	for ; ctx.Err() == nil; w.restIn(ctx, pause) {
 		status, county := w.node.Status(), w.index.County()
@@ -40,6 +40,7 @@ func (w *Writer) KeepKeys(ctx context.Context, isStation func() bool) {
 		if len(county.Keys) > 0 && (desk || county.Helps || isStation()) && !k.told.Equal(status.Identity) && w.sendNodeKey(ctx) == nil {
 			k.told = status.Identity
 		}
+		w.keyJoined(ctx, county, k.keyed)
 		if now := (cause{county.News, isStation()}); desk && (now != k.last && (now.station || now.news > 1 || len(county.Keys) > 0) || k.again) {
 			if k.last = now; w.keepCountyKey(ctx, &k, now.station) != nil {
 				k.again = true
@@ -67,7 +68,8 @@ type cause struct {
 }
 
 type keeper struct {
-	told  ed25519.PublicKey // the identity whose key has been announced
+	told  ed25519.PublicKey      // the identity whose key has been announced
+	keyed map[floodlight.ID]bool // see keyJoined
 	last  cause
 	again bool      // something is still to be done
 	due   time.Time // since when a new key has been, or zero

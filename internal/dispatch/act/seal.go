@@ -1,9 +1,12 @@
 package act
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"time"
 
 	"floodlight.example/floodlight"
@@ -95,6 +98,55 @@ func (w *Writer) piecesOf(saved call.Post, in call.Intent, old *call.Call, posts
 // isAnswer reports whether a body from Compose is a helper's or a desk's, and not the caller's own.
 func isAnswer(id floodlight.ID, posts []call.Post, r call.Reader, in call.Intent, body call.Body) bool {
 	return body.Act != call.Cancel && (!call.IsHers(id, posts, r, body) || call.IsDesksNote(r, body, in.Side))
+}
+
+// forRow chooses who reads an answer to a joined call, once for all of its row. It reports whether any of that has a key.
+func (w *Writer) forRow(id floodlight.ID, r record, who call.Speaker, in call.Intent) (_ call.Intent, keyed bool, err error) {
+	if in.Text == "" || in.Words == call.ForAll || len(r.reader.Trust) == 0 || in.Act == call.Update {
+		return in, false, nil
+	}
+	who.Resumes = nil
+	if body, err := call.Compose(id, r.posts, r.reader, who, in); err != nil || !isAnswer(id, r.posts, r.reader, in, body) {
+		return in, false, err
+	}
+	err = w.index.Read(func(v *index.View) {
+		g, _ := v.Group(id, math.MaxInt)
+		if keyed = slices.ContainsFunc(g.Others(), func(c index.Call) bool { return c.HasKey }); len(g.Others()) > 0 && g.SealsAnswers() {
+			in.Words = call.ForCounty
+		}
+	})
+	return in, keyed, err
+}
+
+// wordsWent refuses an answer whose words are for a call with no key, unless an earlier try has sealed them to others of its row.
+func (w *Writer) wordsWent(id floodlight.ID, who call.Speaker) error {
+	refusal := fmt.Errorf("%w: this caller cannot read sealed words, and her row has sealed details, so send public words or none", call.ErrMalformed)
+	err := w.index.Read(func(v *index.View) {
+		g, _ := v.Group(id, math.MaxInt)
+		for _, c := range g.Others() {
+			if _, tried := who.Tried(c.Posts, v.Reader()); tried {
+				refusal = nil
+			}
+		}
+	})
+	return cmp.Or(err, refusal)
+}
+
+// keyJoined gives a key to each of the node's calls that has nothing sealed, once a desk has joined it to another.
+// Its caller can then read that row's sealed answers.
+func (w *Writer) keyJoined(ctx context.Context, county index.County, done map[floodlight.ID]bool) {
+	for _, id := range county.Joined {
+		first, _, held := w.node.Find(id)
+		if done[id] || !held || len(county.Keys) == 0 {
+			continue
+		}
+		secret, _ := w.index.Secret(first.Origin)
+		pieces, err := call.ComposeSealed(id, first, call.Body{}, secret, county.Publics())
+		if err == nil {
+			_, err = w.node.Send(ctx, floodlight.KindSOS, pieces[0].Encode(), "")
+		}
+		done[id] = err == nil
+	}
 }
 
 // composeSealed is call.Compose, with the words of an answer sealed.

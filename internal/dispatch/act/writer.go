@@ -232,7 +232,13 @@ func (w *Writer) act(ctx context.Context, id floodlight.ID, who call.Speaker, in
 	if err != nil {
 		return Saved{}, err
 	}
+	if open, who.InRow, err = w.forRow(id, r, who, open); err != nil {
+		return Saved{}, err
+	}
 	body, others, err := w.compose(ctx, id, r, who, open, grouped)
+	if err == nil && who.InRow && body.Withheld() && others == nil && !in.Act.Claims() && in.Act != call.Withdraw { // a crew's word counts without its words
+		err = w.wordsWent(id, who)
+	}
 	if err != nil {
 		return Saved{}, err
 	}

@@ -35,20 +35,25 @@ func (t *thread) publicKey(posts []Post) (key seal.Public, known bool) {
 }
 
 // SealAnswer takes the words out of a helper's body from Compose. Unless the intent chooses, it leaves them to a node that
-// cannot open the call: that has nothing to give away, and could not read them again.
+// cannot open the call: that has nothing to give away, and could not read them again. A call of a row may have no key,
+// and words that are to be sealed are then Withheld from it.
 func SealAnswer(id floodlight.ID, posts []Post, r Reader, who Speaker, in Intent, body Body) (Body, error) {
 	if body.Text == "" || in.Words == ForAll {
 		return body, nil
 	}
 	t, _ := newThread(id, posts, r)
 	key, known := t.publicKey(posts)
-	if !known && in.Words == ForCounty {
+	switch {
+	case !known && in.Words == ForCounty && (who.Along || who.InRow):
+		body.Text = SealedWords
+		return body, nil
+	case !known && in.Words == ForCounty:
 		return body, fmt.Errorf("%w: the node has no sealed part of the call, so it cannot seal an answer", ErrMalformed)
-	} else if !known {
+	case !known:
 		return body, nil
 	}
-	if in.Words == "" && !who.Along && r.Keyring != nil { // that is nil until the index has been opened
-		if c, _ := Fold(id, posts, r); c.Keys == nil {
+	if in.Words == "" && r.Keyring != nil { // that is nil until the index has been opened
+		if c, _ := Fold(id, posts, r); !c.SealsAnswers {
 			return body, nil
 		}
 	}
@@ -71,6 +76,9 @@ func SealAnswer(id floodlight.ID, posts []Post, r Reader, who Speaker, in Intent
 	body.Text, body.parts = SealedWords, &parts
 	return body, nil
 }
+
+// Withheld reports whether a body from SealAnswer has gone without its words.
+func (b Body) Withheld() bool { return b.Text == SealedWords && b.Boxes == "" && b.Sealed == "" }
 
 // SealedParts are those to send before a body from SealAnswer.
 func (b Body) SealedParts() [][]byte {
@@ -107,7 +115,7 @@ func (t *thread) unsealAnswers(c *Call, o *opener) {
 	if i := slices.IndexFunc(o.keys, func(k seal.Key) bool { return k.Public == public }); i >= 0 {
 		key = &o.keys[i]
 	}
-	c.SealsAnswers = known && o.keys != nil
+	c.HasKey, c.SealsAnswers = known, known && o.keys != nil && c.Sealing != ""
 	answers := where(t.words, func(w *word) bool { return w.Boxes != "" })
 	if answers == nil {
 		return

@@ -74,10 +74,11 @@ type Call struct {
 	Sealing Sealing
 	Hidden  Hidden
 	Keys    []seal.Key // that have opened its sealed parts
-	// SealsAnswers says that this reader's will be sealed too, unless it asks otherwise.
-	SealsAnswers bool
-	sent         *Call                    // see AsSent
-	answered     map[floodlight.ID]string // see TextOf
+	// SealsAnswers says that this reader's will be sealed too, unless it asks otherwise. HasKey says that they can be.
+	SealsAnswers, HasKey bool
+
+	sent     *Call                    // see AsSent
+	answered map[floodlight.ID]string // see TextOf
 
 	// Version stands for what a reader of the call has seen. See Intent.Version.
 	Version string

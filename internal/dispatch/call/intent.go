@@ -129,6 +129,8 @@ type Speaker struct {
 	// Along says that the act is on another call, and reaches this one because they are joined.
 	// Upward says that this one is not under the other.
 	Along, Upward bool
+	// InRow says that another call of the row can take sealed words.
+	InRow bool
 	// AfterEnd is Body.AfterEnd.
 	AfterEnd bool
 

@@ -174,7 +174,7 @@ func (t *thread) unseal(c *Call, posts []Post) {
 	if t.first.Sealed != "" && !t.standIn {
 		hers = slices.Insert(hers, 0, newWord(&t.first))
 	}
-	if hers == nil && !slices.ContainsFunc(t.words, func(w *word) bool { return w.Boxes != "" }) {
+	if hers == nil && !slices.ContainsFunc(posts, func(p Post) bool { return p.Act == Sealed || p.Boxes != "" }) {
 		return
 	}
 	o, parts := opener{ring: t.Keyring, id: t.id, posts: posts}, sealedParts(posts)
@@ -196,6 +196,9 @@ func (t *thread) unseal(c *Call, posts []Post) {
 			}
 		}
 		c.Sealing = sealings[max(slices.Index(sealings, c.Sealing), slices.Index(sealings, state))]
+	}
+	if pieces := piecesOf(t.first.Message, parts[t.id]); pieces != nil && hers == nil {
+		o.hiddenIn(pieces) // which is empty, and gives a joined call a key for its row's answers
 	}
 	if c.Keys = o.keys; len(read) > 0 {
 		t.show(c, posts, read)

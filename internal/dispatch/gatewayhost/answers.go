@@ -157,8 +157,8 @@ func (h *handhelds) delivered(number uint32) {
 const savedLine = "saved"
 
 // openWords keeps off the air those that were sealed to a main call.
-func openWords(p call.Post) string {
-	if p.Boxes != "" {
+func openWords(p call.Post, own bool) string {
+	if p.Boxes != "" && !own || p.Text == call.SealedWords {
 		return ""
 	}
 	return p.Text
@@ -181,7 +181,7 @@ func linesOf(group *index.Group) (lines []line) {
 		})
 		for _, a := range c.Assignments {
 			if a.State != call.JobEnded && a.State != call.JobDeclined {
-				add(a.Message.ID.String(), a.Verified+" has asked "+cmp.Or(a.CrewName, "a crew")+" to go to you.", openWords(a.Post))
+				add(a.Message.ID.String(), a.Verified+" has asked "+cmp.Or(a.CrewName, "a crew")+" to go to you.", openWords(a.Post, false))
 			}
 		}
 		for i, r := range slices.Backward(c.Replies) {
@@ -191,7 +191,7 @@ func linesOf(group *index.Group) (lines []line) {
 			case r.Act == call.Note && c == &group.Call: // those to a main call are for its own caller
 				add(name, who+":", r.Text)
 			case r.Act == call.OnMyWay:
-				add(name, who+" is on the way.", openWords(r.Post))
+				add(name, who+" is on the way.", openWords(r.Post, c == &group.Call))
 			case r.Act == call.Close && c == &group.Call:
 				add(name, who+" has closed your call. Send SOS again if you still need help.", r.Text)
 			}

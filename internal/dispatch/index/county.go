@@ -26,7 +26,11 @@ type countyNote struct {
 	Keys  []call.CountyKey  // the latest of each trusted desk
 	// Helps says that somebody has enrolled the node, or that it has signed on, so that it may be given keys.
 	Helps bool
+	// Joined has the node's own latest calls that a desk has joined to another, and that have no key yet.
+	Joined []floodlight.ID `json:",omitempty"`
 }
+
+const mostJoined = 256
 
 // countyWatch finds those keys with no tables, so that an SOS never waits for the calls to be read.
 type countyWatch struct {
@@ -43,8 +47,9 @@ type countyWatch struct {
 type County struct {
 	// Keys has that of each trusted office which has one.
 	Keys    map[string]call.CountyKey
-	Helps   bool // see countyNote
-	Trusted bool // the node trusts some key
+	Helps   bool            // see countyNote
+	Joined  []floodlight.ID // likewise
+	Trusted bool            // the node trusts some key
 	// News counts the grants and keys that have been seen, and the changes of the trusted keys.
 	News int
 	// ReadTo is how far into history all this goes.
@@ -111,6 +116,7 @@ func (x *Index) lookForCounty() {
 		w.county.Trusted = len(trust) > 0
 		if w.county.News += news; w.note != nil {
 			w.county.Keys, w.county.Helps, w.county.ReadTo = trust.InUse(w.note.Keys), w.note.Helps, w.note.Next.Place()
+			w.county.Joined = slices.Clone(w.note.Joined)
 		}
 	}
 	for news, more := 0, len(trust) > 0; ; news, more = x.readCounty(trust) {
@@ -140,6 +146,7 @@ func (x *Index) readCounty(trust call.Trust) (news int, more bool) {
 	}
 	changed := false
 	for _, e := range page.Entries {
+		changed = x.noteJoined(note, trust, e) || changed
 		if !bytes.Contains(e.Body, []byte(`"does":"key"`)) && !bytes.Contains(e.Body, []byte(`"does":"enrol"`)) && !bytes.Contains(e.Body, []byte(`"does":"crew"`)) {
 			continue
 		}
@@ -161,6 +168,34 @@ func (x *Index) readCounty(trust call.Trust) (news int, more bool) {
 		_, w.unsaved = x.clock.writeNote(countyFile, note), 0 // or the next start reads history again
 	}
 	return news, len(page.Entries) == floodlight.MaxPage
+}
+
+func (x *Index) noteJoined(n *countyNote, trust call.Trust, e floodlight.Entry) (changed bool) {
+	if len(n.Joined) > 0 && bytes.Contains(e.Body, []byte(`"does":"sealed"`)) {
+		body := call.Parse(e.Body)
+		if at := slices.Index(n.Joined, body.Call); at >= 0 && body.Act == call.Sealed && body.Seen == body.Call && x.signs(e.Origin) {
+			n.Joined = slices.Delete(n.Joined, at, at+1)
+			return true
+		}
+	}
+	node, finds := x.clock.Source.(interface {
+		Find(floodlight.ID) (floodlight.Message, bool, bool)
+	})
+	if !finds || !bytes.Contains(e.Body, []byte(`"does":"join"`)) || trust.Name(e.Origin) == "" {
+		return false
+	}
+	join := call.Parse(e.Body)
+	for _, id := range []floodlight.ID{join.Call, join.Into} {
+		if first, _, held := node.Find(id); held && x.signs(first.Origin) && call.Parse(first.Body).Sealed == "" && !slices.Contains(n.Joined, id) {
+			n.Joined, changed = append(n.Joined[max(len(n.Joined)+1-mostJoined, 0):], id), true
+		}
+	}
+	return changed
+}
+
+func (x *Index) signs(identity ed25519.PublicKey) bool {
+	_, has := x.Secret(identity)
+	return has
 }
 
 func (n *countyNote) add(key call.CountyKey) (changed bool) {

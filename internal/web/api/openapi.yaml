@@ -349,7 +349,7 @@ paths:
                   danger: { type: string, enum: [life, normal, low], description: "Only a triage may say low. One with none takes the override back." }
                   phone: { type: string, description: "Up to 80 bytes. Like her name, it is sealed if the node knows a county's key, and otherwise public. Readers get it as a line of the text." }
                   private: { type: string, description: "Likewise, up to 1,000 bytes." }
-                  words: { type: string, enum: [open, sealed], description: "Who reads the text. By default a caller's is sealed, unless a life is in danger or she has given no place. A helper's is, if the node can read the call's sealed part." }
+                  words: { type: string, enum: [open, sealed], description: "Who reads the text. By default a caller's is sealed, unless a life is in danger or she has given no place. A helper's is, if the node can read the sealed part of any call of the row." }
                   hide_place: { type: boolean, description: "Leave open only a square of about a kilometre. By default her place is as hidden as it was." }
                   seal_to: { type: string, description: "As /v1/enrolment gave it when her form said that the call would be sealed. It is used if the node has lost the county's key since." }
                   device: { type: string, maxLength: 64, description: "Tells apart the phones of one node. Without it the node itself speaks." }

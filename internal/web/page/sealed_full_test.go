@@ -267,3 +267,40 @@ func TestACallThatWaitsWhileItsNodeIsWipedIsStillSealed(t *testing.T) {
 	v.Connect("desk", "school")
 	desk.openDesk(laptop).See("main", "under the heron")
 }
+
+func TestAnAnswerGoesAsItsFormSaidThoughAnOpenCallIsJoined(t *testing.T) {
+	v, desk := newDesk(t)
+	school, far := v.laptop("school", roll.Setting{Name: "School", Kind: roll.Shelter}), v.laptop("far", roll.Setting{})
+	trustAll([]*phone{school}, desk)
+	desk.keepKeys()
+	v.Connect("desk", "school", "far")
+	her := school.openAs("", browsertest.Phone)
+	her.Fill("#position", "38.31415, -76.42123")
+	her.See("#details .who-reads", "Only County EOC")
+	her.Fill("#sos-text-private", "The key is under the heron")
+	pressSOS(her)
+	id, open := ownID(her), far.say(call.Body{Text: "Next door"})
+
+	// Her shelter could seal them, but its sheet's crew is told that anyone reads them.
+	crew := school.openAs("crew", browsertest.Phone)
+	view(crew, "calls")
+	crew.Click(row(id) + ".row")
+	crew.See("#note-row", "Anyone can read your words")
+	crew.Fill("#note", "Who has a ladder?")
+	crew.Click("#choices [name=note]")
+	her.See("#own .replies", "Who has a ladder?")
+
+	clerk := desk.openDesk(laptop)
+	clerk.See("main", "Next door")
+	desk.direct(open, call.Intent{Act: call.Join, Into: id.String()})
+	choose(clerk, call.CodeOf(id).String())
+	clerk.Click("#acts [name=note]")
+	clerk.See("#note-row", "whoever made "+call.CodeOf(open).String()+" cannot read private words")
+	clerk.Fill("#note", "Stay by the heron")
+	clerk.Look("sealed-mixed-row")
+	clerk.Click("#choices [name=do]")
+	her.See("#own .replies", "Stay by the heron")
+	if all := desk.fetch("/v1/messages", "desk"); strings.Contains(all, "heron") || !strings.Contains(all, "ladder") {
+		t.Errorf("the mesh carries %s", all)
+	}
+}

@@ -44,6 +44,7 @@ export class AnswerPrivacy {
   #toggle;
   #line;
   #open = false;
+  #seals = false;
 
   /**
    * @param {HTMLElement} row has the box for the words
@@ -61,16 +62,19 @@ export class AnswerPrivacy {
     this.#open = false;
   }
 
-  /** @returns {Sent | undefined} */
+  /** @returns {Sent | undefined} the readers that it has shown, so that the node does not decide otherwise */
   get toSend() {
-    return this.#open ? { words: "open" } : undefined;
+    return this.#line.hidden ? undefined : { words: this.#seals ? "sealed" : "open" };
   }
 
   /** @param {Call} [call] that the words answer */
   show(call) {
-    this.#line.hidden = ![call, ...(call?.duplicates ?? [])].some((one) => one?.sealed);
+    this.#seals = call?.seals_answers === true && !this.#open;
+    const keyless = this.#seals && call?.keyless ? ` ${say.seal.keyless(call.keyless.join(", "))}` : "";
+    this.#line.classList.toggle("warn", keyless !== "");
+    this.#line.hidden = !call?.seals_answers && ![call, ...(call?.duplicates ?? [])].some((one) => one?.sealed);
     this.#toggle.hidden = !call?.seals_answers;
-    setText(this.#whoReads, call?.seals_answers && !this.#open ? say.seal.answerSealed : say.seal.answerOpen);
+    setText(this.#whoReads, this.#seals ? say.seal.answerSealed + keyless : say.seal.answerOpen);
     setText(this.#toggle, this.#open ? say.seal.sealAnswer : say.seal.openWords);
   }
 }
