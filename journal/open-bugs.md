@@ -32,6 +32,7 @@ The testers were models, and so were the authors.
 | A dead sector loses an own message once a full node has given up its other copies. The store's model wrongly takes a cleared reserve for one | `TestKnownBugModelTakesAClearedReserveForASecondCopy` | [A pinned life](design/store-model.md#lives-after-the-release). Have the model read the reserve as a start does. |
 | What a full disk has cost is fetched again, but a follower of history that was told `given_up` does not get it. Nor does the inbox after a restart | `TestKnownBugFollowerOfHistoryMissesWhatIsFetchedAgain` | [Fixed for the inbox within one run](bugs/history-follower-misses-what-comes-back.md). A cursor would have to say what its reader was told. |
 | A full node keeps less status than `b099ad5` did | `TestKnownBugFullFolderKeepsLessStatusThanAnEarlierRelease` | [It gives that room to SOS](design/eased-tests.md#left-to-try). |
+| A node that dies between a call and its sealed part leaves the call without it, unless the request is repeated. A receipt speaks only of the open part | `TestKnownBugACallReachesTheDeskWithoutItsSealedPart` | [The part names the call by its id, so it goes second](design/sealed.md#what-building-it-changed). In six kills among four senders, 10 of 24 unanswered calls were left so, and each repeat mended its own. None of the 33 that were answered lost anything. The node could save both in one write. |
 
 ### Wrong answers about calls and orders
 
@@ -105,7 +106,7 @@ The testers were models, and so were the authors.
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
 | [Telling the users of a node's machine apart](bugs/local-user-speaks-as-county.md) has not been run on macOS or Windows | `TestTheSystemTellsTheNodesOwnUserFromNobodyKnown`, which only those systems run | |
-| A flood under many keys buries real calls in a crew's list of the latest. If it claims that lives are in danger, it pushes ordinary calls off full phones. False notices push out orders where the desk is not trusted | `TestKnownBugAFloodUnderManyKeysBuriesACall`, and two more in the notes | [A proof, and an attempt that cost every full phone](bugs/flood-under-many-keys.md). |
+| A flood under many keys buries real calls in a crew's list of the latest. False notices push out orders where the desk is not trusted | `TestKnownBugAFloodUnderManyKeysBuriesACall`, and two more in the notes | [A proof, and an attempt that cost every full phone](bugs/flood-under-many-keys.md). |
 | Nothing checks a CAP alert's signature, or the APK that one phone gives another | `TestKnownBugAnAlertWithAFalseSignatureIsRead`; no test of the APK | [Neither has anything to be checked against](bugs/unchecked-signatures.md). |
 | `/v1/latest` ranks as newest an SOS that a paused relay had held | `TestKnownBugLatestRanksAnSOSThatARelayHeldByItsArrival` | [It looks like one from a slow clock](bugs/latest-ranks-held-sos.md). |
 | A neighbour can confirm a message falsely, or call an SOS old | `TestKnownBugNeighbourCanMakeAMessageSeemPassed`, `TestKnownBugNeighbourCanSlowAnSOSByCallingItOld` | Proof of storage would be a feature, and no signature covers an age. |
@@ -147,7 +148,7 @@ These miss an aim for speed, and break no promise.
 - On a machine with 400 to 700 runnable threads and a slow disk, the outside check [broke](design/sealed.md) `copies`, `passed`, `prompt` and `reach` in every run, and `current`, `feed` and `answers` once. Several page tests timed out. Released code was not run beside them, so throttling may have a part in it. `copies` allows 1 s for a new key, which takes about ten syncs.
 - While a newcomer took in a million messages on a busy machine, its neighbour refused 130 of 810 status. A processor's room is the suspect.
 - [What matters first](design/matters.md): a full phone that never gets a call's end keeps it as open. In the village of 72 hours, which has never run to its end, a message cost more on the second day.
-- Leads on sealing, model-labelled: the help point's form does not say that a name is sealed. `export --near` misses a hidden place.
+- Leads on sealing, model-labelled: the help point's form does not say that a name is sealed. `export --near` misses a hidden place. A caller who is joined to a row late is told who is coming, but not what that crew had already written. One CAP version of a sealed call of 18 messages had 128 KB of references, and sealed parts count among its versions.
 - [An emptied file of SOS in an upgraded folder](design/scripts-across-link-versions.md#a-wrong-guess-and-a-lead), which no neighbour can replace, is not counted in `damaged` or `given_up` within 45 s.
 - Since [the node measures its medium](design/medium.md), and not traced: `surge` heals later.
 - With paths, throttled nodes and waves, seed 1 of `tidewater-mixed` went from 13.7 to 15.5 s, and `tidewater-heavy` from 10.1 to 9.3 s. One run each cannot tell a draw from a slower mesh.

@@ -8,7 +8,7 @@
 | --- | --- | --- |
 | An earlier call leaves the first page of a crew's list. | `TestKnownBugAFloodUnderManyKeysBuriesACall` | The list by longest wait, and a desk's assignment. |
 | Where the desk is not trusted, its order is one of the crowd. | `TestKnownBugFalseNoticesPushOutTheOrderOfADeskThatIsNotTrusted` | To trust the desk on relays too. |
-| A full phone gives up calls that a desk has acted on. | `TestKnownBugAFloodUnderManyKeysPushesOutCallsThatADeskHasActedOn` | That test is of the store alone. A real node keeps calls by their danger, so it [gives up only the ordinary ones](../design/floods-of-calls.md#with-real-nodes). |
+| A full phone gives up calls that a desk has acted on. | `TestKnownBugAFloodUnderManyKeysPushesOutCallsThatADeskHasActedOn` | That test is of the store alone. A real node [keeps the earlier calls](../design/floods-of-calls.md#earlier-calls-on-a-small-phone). |
 
 **The attempt.** For the last, the store carried over each call with a trusted key's word on it, in the room for words. All 20 real calls then outlasted the flood. But the store cannot tell a close from an assignment, or an open call from an ended one. With no flood at all, a 400 KB folder then kept the very first calls that a desk had answered, and 388 of the newest where it had kept 572. That costs every full phone, so it was taken out.
 

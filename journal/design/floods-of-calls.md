@@ -34,9 +34,21 @@ At a load of 100 to 230, the worse of two runs, and one run of the last. Every f
 | 2,000 keys with 4 of 1,500 bytes each, backdated | rows 1 to 6 | 20 MB | all, and gave up nothing |
 | 200 keys with 20 of 1,500 bytes each | rows 1 to 4 | 1 MB | the three, and not the ordinary one |
 
-The last row is left so. A broken levee sends the same bytes, and a phone that kept ordinary calls in the place of those would put the defence above the rescue.
+The last row is from before [the phone shared its room](#earlier-calls-on-a-small-phone).
 
 300 new keys and 300 guests of a shelter that nobody had enrolled made two rows, with an enrolled shelter's later call as the third. All 601 were found by code and assigned through the API in 10 s, and the crew had every job.
+
+## Earlier calls on a small phone
+
+A full phone kept calls in the order of a catch-up, which begins with their danger, and a sender chooses that. `TestFloodOfEitherDangerLeavesEarlierCallsOnASmallPhone` has 80 honest calls, half of them grave, and then 3,200 false ones of 1,500 bytes under as many keys. The folder has 1 MB.
+
+| The phone keeps | Honest calls given up, if the flood claims life | If it does not |
+| --- | --- | --- |
+| By danger, with turns for senders and stretches of history | 63 | 31 |
+| Grave calls by turns with the ordinary ones that came before most of them | 32 | 19 |
+| By turns the first in that order, and the first to have arrived (chosen) | 0 | 0 |
+
+The second failed since a stretch has only 8 calls in a turn, and honest calls come in bunches too. The cost of the third is that a real levee's calls get only every other turn on a phone that is full of older open calls, and that a flood which came first keeps as many. A catch-up still brings grave calls first.
 
 ## What it costs
 

@@ -94,7 +94,11 @@ func (c *Calls) indexed(ctx context.Context, lack floodlight.Lack, s survey) (br
 
 func mattersOf(all []index.Brief, lack floodlight.Lack) []floodlight.Matter {
 	matters := make([]floodlight.Matter, min(len(all), mostCalls))
-	for i, at := range inOrder(all, lack.Until)[:len(matters)] {
+	order := inOrder(all, lack.Until)
+	if lack.Own {
+		order = shareRoom(all, order)
+	}
+	for i, at := range order[:len(matters)] {
 		matters[i] = floodlight.Matter{Places: all[at].Places, Over: !all[at].Ended.IsZero()}
 	}
 	return matters

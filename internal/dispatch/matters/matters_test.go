@@ -344,3 +344,38 @@ func TestPhoneThatReturnsNeverShowsATakenOrEndedCallAsFree(t *testing.T) {
 		}
 	})
 }
+
+// Either flood is five times the folder, and each of its calls has a key of its own.
+func TestFloodOfEitherDangerLeavesEarlierCallsOnASmallPhone(t *testing.T) {
+	for _, claimed := range []call.Danger{call.Life, call.Usual} {
+		t.Run(string(claimed), func(t *testing.T) {
+			const limit = 1 << 20
+			h := newHistory(t)
+			var honest []floodlight.ID
+			for i := range 40 {
+				honest = append(honest, h.call(i, ""), h.call(100+i, call.Life))
+			}
+			for i := range 3200 {
+				h.say(2000+i, call.Body{Text: fmt.Sprintf("%1500d", i), Danger: claimed})
+			}
+			h.close()
+			s := must(station.Open(floodlight.Config{Dir: h.dir, MaxBytes: limit}, 0))
+			defer s.Close()
+			must(s.Node.Send(t.Context(), floodlight.KindSOS, []byte("help"), ""))
+			for began := time.Now(); s.Node.Status().DiskBytes > limit; time.Sleep(10 * time.Millisecond) {
+				if time.Since(began) > 5*time.Minute {
+					t.Fatalf("it has not met its limit: %+v", s.Node.Status())
+				}
+			}
+			if lost := slices.DeleteFunc(honest, func(id floodlight.ID) bool { _, _, held := s.Node.Find(id); return held }); len(lost) > 0 {
+				t.Errorf("it has given up %d of 80 earlier calls", len(lost))
+			}
+		})
+	}
+}
+
+func TestEarlierCallsLeaveHalfOfTheTurnsToLives(t *testing.T) {
+	h := newHistory(t)
+	first, second, third, life, later := h.call(1, ""), h.call(2, ""), h.call(3, ""), h.call(4, call.Life), h.call(5, call.Life)
+	h.ranks(t, floodlight.Lack{Own: true, Again: true}, wantOrder([]floodlight.ID{life}, []floodlight.ID{first}, []floodlight.ID{later}, []floodlight.ID{second}, []floodlight.ID{third}))
+}

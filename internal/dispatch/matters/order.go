@@ -84,6 +84,23 @@ func inOrder(all []index.Brief, left time.Time) []int {
 	return sorted
 }
 
+// shareRoom changes such an order for the node's own disk. Danger is the sender's to choose too, so every other turn
+// goes to the open call that arrived first, and no flood takes more than half of them from earlier calls.
+func shareRoom(all []index.Brief, order []int) []int {
+	earliest := slices.DeleteFunc(slices.Clone(order), func(at int) bool { return !all[at].Ended.IsZero() })
+	slices.SortFunc(earliest, func(a, b int) int { return cmp.Compare(all[a].Places[0], all[b].Places[0]) })
+	shared, placed, lists := make([]int, 0, len(order)), make([]bool, len(all)), [2][]int{order, earliest}
+	for turn := 0; len(shared) < len(order); turn++ {
+		list := &lists[turn%2]
+		if i := slices.IndexFunc(*list, func(at int) bool { return !placed[at] }); i >= 0 {
+			shared, placed[(*list)[i]], *list = append(shared, (*list)[i]), true, (*list)[i+1:]
+		} else {
+			*list = nil
+		}
+	}
+	return shared
+}
+
 // placesOf gives those of a call's messages, which are in order of time. If there are too many it takes the first, and
 // then by turns the latest of the caller's key, of trusted keys and of the others.
 func placesOf(words []glance) (places []floodlight.Cursor) {

@@ -1,0 +1,34 @@
+//go:build full
+
+package rescue_test
+
+import (
+	"errors"
+	"testing"
+
+	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/internal/dispatch/act"
+	"floodlight.example/floodlight/internal/dispatch/index"
+	"floodlight.example/floodlight/internal/support/knownbug"
+)
+
+// Her node saves the call and dies, and nobody repeats the request.
+func TestKnownBugACallReachesTheDeskWithoutItsSealedPart(t *testing.T) {
+	var symptom error
+	inSealingParish(t, func(p *parish) {
+		caller := p.add()
+		p.settle()
+		dying := act.NewWriter(&failing{Node: caller.Node, left: 1}, caller.Index)
+		if _, err := dying.Call(p.t.Context(), speaker(""), private, "key"); !errors.Is(err, act.ErrPartlySaved) {
+			return
+		}
+		id := must(caller.Node.Newest(floodlight.End, 1)).Entries[0].ID
+		p.settle()
+		caller.read(func(v *index.View) {
+			if g, _ := v.Group(id, 0); g.Reached != "" && !p.desk.reads(id) {
+				symptom = errors.New("she is told that the desk has her call, of which it has no words")
+			}
+		})
+	})
+	knownbug.Shows(t, symptom)
+}
