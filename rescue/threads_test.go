@@ -367,3 +367,20 @@ func TestAFullNodeKeepsTheLinesThatNobodyHasRead(t *testing.T) {
 		}
 	})
 }
+
+func TestAFullNodeKeepsTheReceiptOfAReadLineThatItHas(t *testing.T) {
+	inSealingParish(t, func(p *parish) {
+		school := p.shelter("School")
+		p.check(p.spare.Talk.MarkRead(p.t.Context(), "", school.id(), []talk.LineID{school.writes("", 0, "Towels")}))
+		p.settle()
+		p.desk.read(func(v *index.View) {
+			kept := talk.Unread(v)
+			if len(kept) != 1 {
+				t.Fatalf("it keeps %+v", kept)
+			}
+			if word, _ := v.PostAt(kept[0].Places[0]); word.Kind != call.SayRead {
+				t.Errorf("it keeps %+v", word)
+			}
+		})
+	})
+}

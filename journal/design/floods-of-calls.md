@@ -50,6 +50,8 @@ A full phone kept calls in the order of a catch-up, which begins with their dang
 
 The second failed since a stretch has only 8 calls in a turn, and honest calls come in bunches too. The cost of the third is that a real levee's calls get only every other turn on a phone that is full of older open calls, and that a flood which came first keeps as many. A catch-up still brings grave calls first.
 
+With that, `TestAFullNodeKeepsTheLinesThatNobodyHasRead` failed in 2 runs of 9. A thread's line that had been read outlasted its receipt, most likely in a file with the earliest calls, and so was unread again. A node now keeps the receipt of each read line that it has.
+
 ## What it costs
 
 - A new desk gets its backlog in a few minutes of catch-up, so most of that is a few rows, which the clerk must open. To spare calls that another desk has receipted would spare a hoax too, since desks receipt everything.

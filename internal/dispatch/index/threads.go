@@ -161,17 +161,23 @@ func (v *View) Texts(p call.Party, most int) (all []Text) {
 
 // Said is when one side of a thread first sent a text, or a kind of receipt for one. It is zero if that side has not.
 func (v *View) Said(p call.Party, byDesk bool, kind string, mark call.Mark) (first time.Time) {
+	first, _ = v.SaidAt(p, byDesk, kind, mark)
+	return first
+}
+
+// SaidAt also gives that message's place.
+func (v *View) SaidAt(p call.Party, byDesk bool, kind string, mark call.Mark) (first time.Time, at floodlight.Cursor) {
 	for _, from := range v.voices(p) {
 		if from.asDesk != byDesk {
 			continue
 		}
 		if value := v.tx.Get(threadFactTable, factKey(from, p, kind, mark)); value != nil {
 			if when := v.heard(decodeDated(value)); first.IsZero() || when.Before(first) {
-				first = when
+				first, at = when, decodeDated(value).At
 			}
 		}
 	}
-	return first
+	return first, at
 }
 
 // KeyGiven returns the places of the words that give a node one of a thread's keys.

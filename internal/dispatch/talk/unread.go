@@ -15,7 +15,8 @@ func TakesPart(x *index.Index, status floodlight.Status, isStation func() bool) 
 }
 
 // Unread returns the lines that wait for somebody at this node, as calls that have only just been made. A full node
-// keeps them as it does those. A stranger's count as the least grave.
+// keeps them as it does those. A stranger's count as the least grave. It also returns the receipts of the read lines
+// that the node still has, which would otherwise be unread again if they outlasted those.
 func Unread(v *index.View) (all []index.Brief) {
 	r := NewReader(v, "")
 	parties := v.PartiesAt(r.self.Node, mostAtANode)
@@ -27,12 +28,15 @@ func Unread(v *index.View) (all []index.Brief) {
 		if r.desk && !r.standing(p).Believed() {
 			danger = call.Minor
 		}
+		receipts := map[floodlight.Cursor]bool{}
 		for _, t := range v.Texts(p, Window) {
 			if t.FromDesk == r.desk && p.Node != r.self.Node {
 				continue
 			}
-			if _, read := r.receipts(p, t); read.IsZero() {
+			if read, at := v.SaidAt(p, !t.FromDesk, call.SayRead, t.Mark); read.IsZero() {
 				all = append(all, index.Brief{Danger: danger, Sender: p.Node.Tag(), Sent: v.Now(), Places: r.placesOf(p, t)})
+			} else if !receipts[at] { // they take their turns together, and so hold back no sender's lines
+				receipts[at], all = true, append(all, index.Brief{Danger: danger, Sent: v.Now(), Places: []floodlight.Cursor{at}})
 			}
 		}
 	}
