@@ -84,6 +84,7 @@ The testers were models, and so were the authors.
 | [Plain worlds 122753 and 700044](bugs/late-worlds.md) are late, by bursts that nearly fill the deadline. So are 8100238 and some hard worlds, by up to 100 s | `TestKnownBugAFewPlainWorldsAreLate` | No one mechanism is the cause. |
 | [Worlds `overload` 7280, and `unequal` 7245 and 20001](design/plentiful-air.md), are late on half of their draws or more, and [`overload` 20068](design/tests-of-luck.md#what-the-draws-found) on over a third. A phone with under four links can miss the 30 s, as in [five plain worlds](bugs/late-worlds.md#five-worlds-of-two-links) | `TestKnownBugSomeHardWorldsAreLateOnMostDraws`, `TestKnownBugPhonesWithUnderFourLinksAreLate` | |
 | [Gateways](design/gateway.md) can take over ten minutes with a call: often with small packets or a low duty, and sometimes among many hidden senders | `TestKnownBugSmallPacketsLeaveCallsOfAFloodBehind` | Hidden senders collide. |
+| On a machine that is far short of CPU, [a slow line](design/thin-lines.md#where-it-stands) can have status refused that it has room for, for minutes | None. Real nodes showed it in 2 runs, and 5 more at 100 kbit/s did not | Not traced. A survey that a stall has spoilt probably stands until the next, 1 to 16 minutes later. One that halves the rate could be repeated at once. |
 | A very slow phone lags while status is saved. [On one draw in eight](design/tests-of-luck.md#what-the-draws-found) everybody's status is refused instead | `TestKnownBugHopelesslySlowPhoneLacksStatusThatIsSaved`, `TestKnownBugHopelesslySlowPhoneCanHaveOthersStatusRefused` | To hold status for it would let one phone stop a county. |
 | [A link behind somebody's upload](bugs/grown-round-trip-starves-link.md) can stay starved if a radio is taken for slow: status was late in 1 run of 5 | `TestKnownBugRadioThatIsTakenForSlowStaysStarvedBehindAQueue` | One cause is fixed. Time the radio apart from the queue. Not built. |
 | [A round trip that jumps to 2.5 s](bugs/new-link-on-long-path-drops.md) drops the link, and a burst of status behind the new dial was a second late in 2 runs of 8 | `TestKnownBugPathThatSuddenlyGrowsLongLosesItsLink` | The new link now stays, and SOS are on time. To wait out such a jump would slow the mending of every real break. |

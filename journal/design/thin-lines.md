@@ -86,6 +86,8 @@ At `8e28cae4` or just before, on the overloaded machine. Real loads lasted 90 s,
 | 100 kbit/s and a late fast line, 200 | 5 | 1 s |
 | 500 kbit/s between two switches, 200 | 5 | 1 to 13 s |
 
+All of those passed again at `433711f5`. At `b6749eb7`, beside a dozen simulations on the same six cores, three did not. The line of 100 kbit/s carried 38, with all status refused in the second half. One of the five between switches refused 12 to 18%. And the idle line carried 948 bytes a second, perhaps trains that had waited for the CPU. No message was late. With fewer simulations, the same build carried 77 kbit/s in 5 shorter runs of 5, and 58 idle bytes in 3 of 3.
+
 A drill of two groups of ten, joined by a phone of 0.1 Mbit/s and offered 20 messages a second, kept every promise. It saved 475 of 1,800, with a spread p99 of 8.1 s.
 
 `sparse-lines` has targets of 6 s for its spread p50, and 20 s for its SOS p99. Most new seeds missed the first, because of [broken bridges](slow-breaks.md#a-broken-bridge). These are seeds 1 to 3 and 6603 to 6635. Every run kept every promise, and refused nothing.
