@@ -27,6 +27,12 @@ func wantOnlyLate(t *testing.T, report *record.Report) {
 	wantNoneLost(t, report)
 }
 
+// wantAllInTheEnd is wantOnlyLate for messages that are over a minute late, since never-lost has a deadline too.
+func wantAllInTheEnd(t *testing.T, report *record.Report) {
+	wantOnlyBroken(t, report, judge.Reach, judge.NeverLost)
+	wantNoneLost(t, report)
+}
+
 // checked is one draw of a world, which may be late but must pass a check.
 func checked(world *scenario.Scenario, check func(*testing.T, *record.Report)) func(*testing.T, int64) error {
 	return func(t *testing.T, draw int64) error {
@@ -68,7 +74,7 @@ func TestKnownBugFullPhoneBluetoothBreaksReach(t *testing.T) {
 
 func TestKnownBugOverloadedHubsHoldStatusUp(t *testing.T) {
 	t.Parallel()
-	knownbug.Shows(t, draws.FirstMiss(t, 100, checked(lengthened(worlds.Random(worlds.Overload, 9300013)), wantOnlyLate)))
+	knownbug.Shows(t, draws.FirstMiss(t, 100, checked(lengthened(worlds.Random(worlds.Overload, 9300013)), wantAllInTheEnd)))
 }
 
 // SOS alone take two thirds of a relay's radio, so a phone that falls behind has little room to catch up.

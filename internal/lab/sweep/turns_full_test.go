@@ -5,14 +5,12 @@ package sweep_test
 import (
 	"testing"
 
-	"floodlight.example/floodlight/internal/lab/judge"
-	"floodlight.example/floodlight/internal/lab/record"
 	"floodlight.example/floodlight/internal/lab/worlds"
 	"floodlight.example/floodlight/internal/support/draws"
 	"floodlight.example/floodlight/internal/support/knownbug"
 )
 
-// Their links take turns. In the first two, phones start in the middle of the overload. In the last, a turn is shorter than a tick.
+// Their links take turns. In 20068 and 20168, phones start in the middle of the overload. In 41370, a turn is shorter than a tick.
 func TestOverloadedWorldsOfTurnsSaveOnlyWhatArrivesInTime(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
@@ -20,7 +18,7 @@ func TestOverloadedWorldsOfTurnsSaveOnlyWhatArrivesInTime(t *testing.T) {
 		seed        int64
 		most, draws int
 	}{
-		{worlds.Overload, 20068, 16, 24}, // late on over a third of its draws, which is a known bug
+		{worlds.Overload, 20068, 2, 8}, {worlds.Unequal, 20001, 2, 8},
 		{worlds.Overload, 20168, 2, 8}, {worlds.Unequal, 20400, 2, 8}, {worlds.Overload, 41370, 2, 8},
 	} {
 		world := worlds.Random(c.family, c.seed)
@@ -44,10 +42,7 @@ func TestKnownBugOverloadedWorldsOfUnequalRadiosAreLate(t *testing.T) {
 		world := worlds.Random(worlds.Unequal, seed)
 		t.Run(world.Name, func(t *testing.T) {
 			t.Parallel()
-			knownbug.Shows(t, draws.FirstMiss(t, 100, checked(lengthened(world), func(t *testing.T, report *record.Report) {
-				wantOnlyBroken(t, report, judge.Reach, judge.NeverLost) // which has a deadline too
-				wantNoneLost(t, report)
-			})))
+			knownbug.Shows(t, draws.FirstMiss(t, 100, checked(lengthened(world), wantAllInTheEnd)))
 		})
 	}
 }
@@ -60,7 +55,7 @@ func TestKnownBugSuddenOverloadOfVerySlowRadiosIsLate(t *testing.T) {
 
 func TestKnownBugSomeHardWorldsAreLateOnMostDraws(t *testing.T) {
 	t.Parallel()
-	for seed, family := range map[int64]worlds.Family{7280: worlds.Overload, 20068: worlds.Overload, 7245: worlds.Unequal, 20001: worlds.Unequal} {
+	for seed, family := range map[int64]worlds.Family{7280: worlds.Overload, 7245: worlds.Unequal} {
 		world := worlds.Random(family, seed)
 		t.Run(world.Name, func(t *testing.T) {
 			t.Parallel()
