@@ -76,13 +76,13 @@ The testers were models, and so were the authors.
 | [`town-air-full`](design/stragglers.md) missed a bound in 2 runs of 3 before credit. A link's patience has no bound, ages run 4 to 6 s short, and about 20 phones of 4,000 measure their radio far too low | no test | With credit, seeds 301 to 303 broke no promise. |
 | A sudden overload of shared air that has never been full can break reach, and a town at a steady 75 a second refuses a fifth of its status | no test | 800 a second on 12 channels broke promises when it lasted 60 s, before [one admission](design/one-admission.md). For 30 s it broke none, before or after. |
 | A sudden overload by many origins on radios of under 0.1 Mbit/s can make status some seconds late | `TestKnownBugSuddenOverloadOfVerySlowRadiosIsLate` | [It came with one admission](design/one-admission.md#what-stands-in-the-way): about half the draws of one world, against none of 16. |
-| [After ten minutes away on phones' Bluetooth](design/return.md#pockets), phones whose only way in is a boat get history late. One valley in seven has such phones, and four of five of those break reach | `TestKnownBugReturnOnPhoneBluetoothIsLate` | Pacing the boat gained them 5 s and cost it 8 s. Link them in a chain, and give the boat fewer links. New seeds 501 to 503 broke no promise. |
-| [Full Bluetooth between phones](design/shared-air.md) sometimes breaks reach | `TestKnownBugFullPhoneBluetoothBreaksReach` | SOS alone nearly fill it, and are late in about 1 draw of 100. |
+| [After ten minutes away on phones' Bluetooth](design/return.md#pockets), phones whose only way in is a boat get history late. One valley in seven has such phones, and four of five of those break reach | `TestKnownBugReturnOnPhoneBluetoothIsLate` | Pacing the boat gained them 5 s and cost it 8 s. Link them in a chain, and give the boat fewer links. Two of seeds 501 to 520 broke reach. |
+| [Full Bluetooth between phones](design/shared-air.md) sometimes breaks reach | `TestKnownBugFullPhoneBluetoothBreaksReach` | SOS alone nearly fill it, and are late in about 1 draw of 100. **[With one admission](design/one-admission.md#where-it-stands) `phone-surge`'s status was late on 3 seeds of 20,** and on none before. |
 | With a sixth more messages, `bluetooth-boats` [heals late](bugs/late-worlds.md) | `TestKnownBugBluetoothBoatsHealLate` | |
 | [A few overloaded random worlds](design/plentiful-air.md#late-random-worlds) are late: 3 of 585, against 1 at `1340687`. Run to its end, `unequal` 7140 breaks reach 23,095 times. All arrive | `TestKnownBugOverloadedWorldsOfUnequalRadiosAreLate` | Pieces admit their fill and then merge. One slow phone's case is not traced. |
-| In overloaded world 9300013, of hubs, messages are late, SOS among them. A status took 87 s. All arrive | `TestKnownBugOverloadedHubsHoldStatusUp` | Not traced. |
+| In overloaded world 9300013, of hubs, messages are late, SOS among them. Some take over a minute. All arrive | `TestKnownBugOverloadedHubsHoldStatusUp` | Not traced. |
 | [Plain worlds 122753 and 700044](bugs/late-worlds.md) are late, by bursts that nearly fill the deadline. So are 8100238 and some hard worlds, by up to 100 s | `TestKnownBugAFewPlainWorldsAreLate` | No one mechanism is the cause. |
-| [Worlds `overload` 7280, and `unequal` 7245 and 20001](design/plentiful-air.md), are late on half of their draws or more, and [`overload` 20068](design/tests-of-luck.md#what-the-draws-found) on over a third. A phone with under four links can miss the 30 s, as in [five plain worlds](bugs/late-worlds.md#five-worlds-of-two-links) | `TestKnownBugSomeHardWorldsAreLateOnMostDraws`, `TestKnownBugPhonesWithUnderFourLinksAreLate` | |
+| [Worlds `overload` 7280 and `unequal` 7245](design/plentiful-air.md) are late on some of their draws. A phone with under four links can miss the 30 s, as in [five plain worlds](bugs/late-worlds.md#five-worlds-of-two-links) | `TestKnownBugSomeHardWorldsAreLateOnMostDraws`, `TestKnownBugPhonesWithUnderFourLinksAreLate` | |
 | [Gateways](design/gateway.md) can take over ten minutes with a call: often with small packets or a low duty, and sometimes among many hidden senders | `TestKnownBugSmallPacketsLeaveCallsOfAFloodBehind` | Hidden senders collide. |
 | On a machine that is far short of CPU, [a slow line](design/thin-lines.md#where-it-stands) can have status refused that it has room for, for minutes | None. Real nodes showed it in 2 runs, and 5 more at 100 kbit/s did not | Not traced. A survey that a stall has spoilt probably stands until the next, 1 to 16 minutes later. One that halves the rate could be repeated at once. |
 | A very slow phone lags while status is saved. [On one draw in eight](design/tests-of-luck.md#what-the-draws-found) everybody's status is refused instead | `TestKnownBugHopelesslySlowPhoneLacksStatusThatIsSaved`, `TestKnownBugHopelesslySlowPhoneCanHaveOthersStatusRefused` | To hold status for it would let one phone stop a county. |

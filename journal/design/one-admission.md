@@ -41,6 +41,30 @@ A model ran all the trials, in `sim`. Times are seconds. [The manual](../../docs
 | A purse in a full mesh saves up before it overdraws | `overload` 3, draws of 10 that broke reach | 6 | **3**; the fair rate broke none of 16 |
 | What is lent to a burst at the end of its wait counts every origin that may have such a line | `buffers` 1015 and 1046, which have hubs, draws that broke reach | 10 of 10 | none of 12 |
 
+## Where it stands
+
+*Before* is `a5c5da7a`. Seeds from 501 were not tuned on, and ran at `ce8b2947` or `b6749eb7`. The latter also has a better choice of links on shared air. The referee judged those runs at every tenth phone, and so saw one of their five breaches.
+Other rows ran a few small changes earlier. Figures are the spread's p99, over all phones.
+
+| world | before | now |
+| --- | --- | --- |
+| `tidewater-air` 301, cut at 90 s: the wait to be saved at p99; refused | 12; 4.8%, in a whole run | 2.1; 0.1% |
+| `town-air` 1 and 2 | 6.7, 4.7 | 4.0, 4.2 |
+| `far-crowd` 501 to 520 | 13 to 31, on seeds 1 to 3 | 9.5 to 20, and all kept every promise |
+| the same among 1,576 phones, seeds 1 to 3 | **66, with reach broken;** 14; 32 | 15; 12; 32 |
+| `shelter` 501 to 520, status refused | 79 to 84%, on seeds 1 to 6 | 75 to 83%, and all kept every promise |
+| `quarter-air-long` 501 to 503 | not run | 3.3 to 6.0, with up to 0.5% refused. All kept every promise |
+| the quarter at a steady 75, refused | 24% | **31%** |
+| 1,700 phones with mixed radios | 11.9 | 10.5 |
+| `phone-town` 501 to 508: median; seeds that refused any | 13.7; 2, up to 1.4% | 14.3; **5,** up to 0.6% |
+| `phone-return` 501 to 512: median; seeds that broke reach | 17.5; 1 | 17.5; 1, and one more of the next 8 |
+| `phone-surge` 501 to 520: the median of SOS; seeds that broke reach | 9.1; none | **10.6; 3** |
+| `surge` 1: p99; refused | 35; 42% | 16; **59%** |
+| 69 plain random worlds, refused | 563 | 339 |
+| 582 worlds of all families from 1001, that missed | none at `d15e774e` | **3,** of which the two with hubs were then mended |
+
+An overload saves less, mostly since no line of 26 s is left to save once it has ended. `tidewater` and its heavy and mixed forms were not run.
+
 ## What failed
 
 - **A lot that shuts at 4 s of the room, and not 2.** `phone-surge` broke reach on three seeds of six, for none.
@@ -56,6 +80,9 @@ A model ran all the trials, in `sim`. Times are seconds. [The manual](../../docs
 - That a purse's debt bounds it. Pools move with the tree, and each new keeper could overdraw again.
 
 ## What stands in the way
+
+**The first seconds of `phone-surge`.** In the seed that was looked at, the late status was saved 12 to 16 s after the load began. With no lot all three seeds kept reach.
+A lot that shuts at 1 s did not mend them, nor did less growth from SOS. Try a lot that starts under 1 where SOS take half of the radio.
 
 **The first seconds on a very slow radio.** In `overload` 3 the room is 800 bytes a second, and each of twenty purses may overdraw by a status before anything is heard. With the lot that saved 30 KB in 8 s, where the fair rate saved 7.
 No one of these mended it: no lot, no stretch, purses of 2 s, a delay that counts for more, or an earlier end to overdrafts. A claim could carry its status's luck, so that a small purse overdraws by chance.
