@@ -43,7 +43,7 @@ A model ran all the trials, in `sim`. Times are seconds. [The manual](../../docs
 
 ## Where it stands
 
-*Before* is `a5c5da7a`. Seeds from 501 were not tuned on, and ran at `ce8b2947` or `b6749eb7`. The latter also has a better choice of links on shared air. The referee judged those runs at every tenth phone, and so saw one of their five breaches.
+*Before* is `a5c5da7a`. Seeds from 501 were not tuned on, and ran at `8f74285b` or `b6749eb7`. The latter also has a better choice of links on shared air. The referee judged those runs at every tenth phone, and so saw one of their five breaches.
 Other rows ran a few small changes earlier. Figures are the spread's p99, over all phones.
 
 | world | before | now |
