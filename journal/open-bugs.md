@@ -38,6 +38,7 @@ The testers were models, and so were the authors.
 
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
+| After three days, a newcomer to a village of full phones lacks 24 of 436 open calls, and shows 94 ended ones as open | no test; `bench/days -village -seed 71` fails after half an hour | [Not traced](design/matters.md#long-runs). Their own messages have over half of each disk, and each segment's open calls take a block of the rest. |
 | A duplicate that was closed with its row can open again, for an earlier release's update | `TestKnownBugAnEarlierReleasesUpdateAfterACloseReopensTheWholeRow` | [It came with the desk's own acts](design/follow-ups.md), and errs towards an open call. Such an update does not say whether it followed the close. |
 | A call from before its node was wiped, and the one that continues it, are two rows | `TestKnownBugACallFromBeforeAWipeAndTheOneThatContinuesItAreTwoRows` | [A stranger could send the same bytes](bugs/lost-call-continued-makes-two.md). |
 | [A call can still outlast its end on a full node](design/words-with-their-calls.md#what-is-left), and is then `open` and `partial`: if callers' and desks' own words fill their share of the room, the call comes after its end has gone, [as after a small rise of the limit](bugs/raised-limit-opens-ended-calls.md), or far from it, the room for replies to the node's own calls is full, or the disk fails | `TestKnownBugEndsGoBeforeTheirCallsOnceWordsFillTheirShare`, `TestKnownBugACallThatComesAfterItsEndHasGoneIsOpen` | A caller's and a trusted desk's words go before others'. A stranger can still make calls, and flood them. More room for words cost SOS. |
@@ -142,13 +143,16 @@ These miss an aim for speed, and break no promise.
 | [`phone-return`](design/return.md#both-limits-at-once) heals in over 45 s on about two seeds in five | `TestKnownBugReturnOnPhoneBluetoothHealsSlowly` | Relays are full. Smaller messages, or a second tree. |
 | [`phone-village`](design/slow-breaks.md#the-tail-of-phone-village) misses its 8 s on about one seed in five | `TestKnownBugVillageOnPhoneBluetoothHasALongTail` | More links gained nothing. It is mostly dials that fail. |
 | [`phone-town`](design/thin-places.md#what-is-left) misses 20 s on about one seed in eight, and refuses a few status on as many | `TestKnownBugTownOnPhoneBluetoothIsLate` | Lend an origin a few status while the mesh is calm. |
+| In [a village of 72 hours](design/matters.md#long-runs) whose phones' own messages take half of their 10 MB, a message costs 66% more on the third day than on the second | no test; `bench/days -village -seed 71` | Not traced. At 16 MB it was 8%. |
+| While a desk takes in 10 million messages, [its slowest triage](design/long-history.md#why-a-triage-waits) takes 1.8 to 4.4 s for an aim of 1, and a live SOS 2.3 to 2.9 s for 2. The whole takes 340 s, for 275 | no test; `bench/desk catchup` | Shorter turns of the index, and one unpacking of each message. |
 | An export of 200,000 calls takes about 1.5 times as long as `b099ad5`'s. That is an estimate, from two separate timings | no test | [Its profile is flat](design/index-of-calls.md#two-slow-readers). |
 
 ## Reported, and not yet looked at again
 
 - On a machine with 400 to 700 runnable threads and a slow disk, the outside check [broke](design/sealed.md) `copies`, `passed`, `prompt` and `reach` in every run, and `current`, `feed` and `answers` once. Several page tests timed out. Released code was not run beside them, so throttling may have a part in it. `copies` allows 1 s for a new key, which takes about ten syncs.
 - While a newcomer took in a million messages on a busy machine, its neighbour refused 130 of 810 status. A processor's room is the suspect.
-- [What matters first](design/matters.md): a full phone that never gets a call's end keeps it as open. In the village of 72 hours, which has never run to its end, a message cost more on the second day.
+- [What matters first](design/matters.md): a full phone that never gets a call's end keeps it as open.
+- A folder whose limit was lowered to a twentieth later passed it for a moment, by about a tenth. Its ledger then took two fifths of the limit, so a rewrite of that is the suspect. Not traced.
 - Leads on sealing, model-labelled: the help point's form does not say that a name is sealed. `export --near` misses a hidden place. A caller who is joined to a row late is told who is coming, but not what that crew had already written. One CAP version of a sealed call of 18 messages had 128 KB of references, and sealed parts count among its versions.
 - [An emptied file of SOS in an upgraded folder](design/scripts-across-link-versions.md#a-wrong-guess-and-a-lead), which no neighbour can replace, is not counted in `damaged` or `given_up` within 45 s.
 - Since [the node measures its medium](design/medium.md), and not traced: `surge` heals later.

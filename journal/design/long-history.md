@@ -38,7 +38,43 @@ Two million messages, by `bench/desk` on seed 42. One run each, on 32 cores and 
 | The whole rebuild | 35 s | 20 s |
 | The screen after one more key | 20 s | 0.05 s |
 
-**Two aims are missed in a catch-up of 10 million.** The slowest live SOS took 2.4 to 2.9 s to show, for an aim of 2. The slowest triage took 4.7 to 6.5 s, for an aim of 1, though the median was 0.15 to 0.6. The cause was not traced. One suspect is that a step which has filled its memory waits for the index's save while it holds the turn. Another is the shared disk's syncs. Both runs of a new desk were stopped at their time limits, with 89% and 96% fetched. A desk that had been away an hour finished, in 29 s, with the right ids and counts.
+## Ten million, to the end
+
+One run each, side by side on 32 cores, at `545f25f2` with the trial of signatures below. Every run ended with the right ids or counts.
+
+| | `d15e774e` | `bench/desk` | `catch_up.py` | The aim |
+| --- | --- | --- | --- | --- |
+| The whole catch-up | 550 s | 340 s | 334 s | No slower, and if possible 275 s |
+| The screen timed out for | 540 s | never | never | never |
+| The slowest live SOS | 311 s | 2.3 s | 2.9 s | 2 s |
+| The slowest triage | 600 s | 1.8 s | 4.4 s | 1 s |
+
+**The last two aims are missed, and so is half the time.** At `fa5fb1c0` the slowest triage had been 4.7 to 6.5 s. With a third of a core, a desk that had been away for an hour took 229 s, and 13 s over one triage.
+
+### Why a triage waits
+
+Stacks of the act, and of whoever held the index's turn, were sampled each 50 ms. That should have come before the first two changes.
+
+| Cause | Change | By itself |
+| --- | --- | --- |
+| A step that had filled its memory waited for two saves, and held the turn. | Steps shrink to 100 messages and what is urgent. Those who want all of history wait out of turn. | With a save that takes minutes, an act waited 3 min, and now under 1 s (`TestASlowSaveHoldsUpOnlyThoseWhoWantAllOfHistory`). |
+| Far behind, each of an act's turns filed 3,000 messages or more. | A reader leaves history to whoever is reading all of it, who yields after each page. | **With the first, no gain in the first 50 s of 3 million:** the slowest took 2.5 and 2.7 s, for 2.3 to 3.0. I had guessed that these two were all. |
+| An empty segment counted as one that had lost messages. So the index read most segments again when they closed, and then passed over every call. A desk with live traffic did so too. | It has no version. | That was a fifth of the samples of the turn's holder, and is now none. It came after the runs above, and grew with the calls, so they may overstate the waits. |
+| Under 20,000 behind, each reader files all that is new. While the catch-up brings only SOS, that is a few thousand, and an act takes three turns behind other readers. | None. | It is what the slowest acts now show. Shorter turns would have the screen say that it is reading, and list no stations, for much of a catch-up. The act's own sync takes up to 0.5 s. |
+
+### Why it takes 340 s
+
+The thread that takes messages in is busy or waits for its lock nine tenths of the time, at about 24 µs a message. Of 16 s of its CPU, the store had 4.6, signatures 3.9, and unpacking 3.8, since each message is unpacked twice. The holder's thread is busy for three fifths.
+
+| Tried, over the first 50 or 60 s of 3 million | Messages a second | |
+| --- | --- | --- |
+| No threads for signatures | 19,800 to 21,000 | Three runs |
+| Three of them | 29,800 to 31,200 | Three runs. They stay. |
+| Eight threads in all, for four | 27,600 to 29,400, for 28,100 to 30,500 | Three runs each. No gain. |
+| Each 20 signatures handed on as soon as they are unpacked, with the ledger's change | 27,100 and 31,400, for 24,600 to 32,200 | No gain, so it was not taken. |
+| The ledger's latest 256 changes gathered apart | Not seen in the whole | A change among 4,000 pending takes 0.9 to 1.4 µs, for 1.5 to 1.9. |
+
+What is left is to unpack each message once, and to write to the store on a thread of its own.
 
 The current figures are in [what a node costs](../../docs/engineer/node-cost.md#a-desk-and-a-shelter).
 

@@ -65,7 +65,7 @@ Only files of keys with up to 200,000 messages had a filter, and none after a st
 It now makes 1.0 and fetches 7 KB. Filters are not stored, which keeps the folder's version, and are made only once messages come, so a start and an idle node cost what they did.
 
 Signatures of a catch-up are checked by three more threads, in groups of 20, while the node takes in the ones before. That begins only at 32 long reads in a second, since batched live traffic has a few, and a second thread costs a wake-up for each event.
-On a machine with no core to spare, `bench/relay -bytes 30 -mbit 10000 fill` gave 20,500 to 24,900 messages a second, for 19,700 to 22,900 before, and peaked at 68 MB, for 40. That shows no gain beyond noise.
+With cores to spare they raise the rate of a catch-up [by half](long-history.md#why-it-takes-340-s). With none they gain nothing, and take 28 MB.
 
 ## What is left
 
@@ -73,10 +73,24 @@ On a machine with no core to spare, `bench/relay -bytes 30 -mbit 10000 fill` gav
 - The search can still bring a call a moment before a claim of the same second, or one from a slower clock. At 20 Mbit/s that was 11 to 17 calls in a run, and at 100 kbit/s at most one.
 - A phone with no link shows its calls as it left them, under the notice that it is alone.
 
-## Not yet measured
+## Long runs
 
-- **`bench/days -village` has never run to its end,** so its newcomer has never been checked. It needs over 20 minutes of CPU, and two runs on a starved machine were stopped.
-  With twelve nodes and a desk of no limit, the first two days cost 821 and 1,092 µs for each message and phone, idle ticks included, and the heap was 19 and 30 MB.
-  With today's seven nodes the first day cost 964 µs and 13.5 MB, and the second was dearer too. Disks have room for part of the first day, so only the third can show whether cost goes on growing.
-- **Histories of 10 million:** a newcomer of 200 MB (`bench/behind full`), the time of a whole catch-up, and a cold relay.
-- **What the threads for signatures gain** on a machine with idle cores. If that is little, they are not worth their memory.
+**A newcomer of 200 MB** beside 9.8 million messages (`bench/behind -seed 73 full`) ended with all 6,932 open calls with a life in danger, and no ended call without its end. It had 65,536 of the 70,000 open calls, which is the longest list. It peaked at 97 MB.
+
+**The village** (`bench/days -village -seed 71`) first had phones of 8 MB, and could never have ended. Six phones make all of its traffic, and in the 65th hour one's own messages took five eighths of its limit, so its status was refused.
+Only the disks were changed. Each run shared its cores, so its CPU is right to about a fifth.
+
+| Phones | µs for each message and phone, by day | The heap of all seven, in MB | The newcomer |
+| --- | --- | --- | --- |
+| 8 MB | 978, 1,298 | 13.5, 21.7 | Never came |
+| 16 MB | 807, 1,008, 1,084 | 13.2, 19.5, 25.4 | Not checked: a trial of the index that never landed had an endless loop |
+| 10 MB, the default | 865, 1,059, 1,753 | 11.7, 19.7, 21.7 | 412 of 436 open calls after an hour. It showed 94 of 23,438 ended ones as open |
+
+**So the village fails.** At 10 MB the third day costs 66% more than the second, and the newcomer lacks 24 open calls. Neither was traced, nor were the calls' dangers counted.
+The suspect for both is that own messages have over half of each disk by then. Open calls get a quarter of what is left, at a block or more for each segment, and files go sooner while each list is as long as before.
+Merging the pieces of different segments would be the first thing to try, and a village with many more senders the second.
+
+At 16 MB the third day's heap is 30% over the second's, which the run does not allow. It rose in one step, between hours 36 and 42, and samples each six hours then stayed between 23.3 and 24.5 MB.
+The step is the words of the files that are next to go (`readWords`), 0.8 MB for each phone, which are first read when SOS begin to be given up. A third of the CPU is the scrub, which goes by time and not by messages.
+
+A cold relay of 10 million has not been run.
