@@ -91,9 +91,9 @@ The testers were models, and so were the authors.
 | [A round trip that jumps to 2.5 s](bugs/new-link-on-long-path-drops.md) drops the link, and a burst of status behind the new dial was a second late in 2 runs of 8 | `TestKnownBugPathThatSuddenlyGrowsLongLosesItsLink` | The new link now stays, and SOS are on time. To wait out such a jump would slow the mending of every real break. |
 | On a shared channel of 400 kbit/s, [an SOS beside a catch-up](bugs/slow-air-taken-for-jitter.md) takes just over 30 s in a third of runs, and in a quarter at `8177236a` | `TestKnownBugWavesOfAnIdleMeshOnVerySlowAirPassForJitter`, for a likely cause | One attempt gained nothing. |
 | [Jitter](bugs/jitter-stalls-catch-up.md) that is slight, or begins while the mesh is busy, is taken for full air | `TestKnownBugJitterThatBeginsInABusyMeshHasAPrice` | One attempt passed that test, and gained little on real nodes. |
-| [A neighbourhood of throttled relays](design/full-size-throttled.md) makes status late there, and has some refused everywhere. With under a third of the CPU that it would use, SOS are 20 s late too | `TestKnownBugNeighbourhoodOfThrottledRelaysMakesStatusLateAndRefused` | The simulator needs phones that SOS nearly fill, so it may not show the same cause. [Such relays](design/busy-machines.md) cannot check 200 a second, and an SOS cannot pass status in the inbox. |
+| [A neighbourhood of throttled relays](design/full-size-gathering.md) makes status late there and beyond it, and has some refused everywhere. Two such machines of 256 broke Reach, and 13% of status was refused. With under a third of the CPU that it would use, SOS are 20 s late too | `TestKnownBugNeighbourhoodOfThrottledRelaysMakesStatusLateAndRefused` | The simulator needs phones that SOS nearly fill, so it may not show the same cause. [Such relays](design/busy-machines.md) cannot check 200 a second, and an SOS cannot pass status in the inbox. |
 | [A phone with under about 1% of a core](design/slow-phones.md) lacks status for a minute or more at the peak | `TestKnownBugPhoneThatCannotKeepUpLacksStatusForAMinute` | It cannot check 200 a second, and the mesh does not wait for it, as for a very slow radio. |
-| [A throttled phone](design/slow-phones.md) that is the only way, and that SOS alone nearly fill, makes a surge's first status late for all beyond it. At 0.6% of a core, SOS take 3 to 4 s at p99 | `TestKnownBugSurgeIsLateBehindAThrottledPhoneThatSOSNearlyFill` | It learns its rate only from a queue, and by then seconds of the surge are saved. The SOS have no test, since the simulator has no seals or collections. |
+| [A throttled phone](design/slow-phones.md) that is the only way, and that SOS alone nearly fill, makes a surge's first status late for all beyond it. At 0.6% of a core, SOS take 3 to 5 s at p99, and took 25 s in one run of six | `TestKnownBugSurgeIsLateBehindAThrottledPhoneThatSOSNearlyFill` | It learns its rate only from a queue, and by then seconds of the surge are saved. The SOS have no test, since the simulator has no seals or collections. |
 | [On a starved machine](bugs/starved-catch-up-is-late.md), a backlog crosses two forgetful relays late, and the outside check then fails | no test | It takes 10 to 19 CPU-seconds, so about a quarter of a core. Why slow syncs make the relays late is not known. |
 | [Slow syncs](bugs/starved-catch-up-is-late.md) broke reach with CPU to spare, at `b099ad5` | no test | The cause is not known. A simulated chain of two forgetful relays, with syncs of 100 and 400 ms, was level in 6 s. |
 | [A lone holder](bugs/desk-asks-only-32-full-phones.md) among many hundreds of full phones is found only after minutes | `TestKnownBugLoneHolderAmongHundredsOfFullPhonesIsFoundLate` | It took 124 s among 900. |

@@ -64,6 +64,24 @@ Times are at p99, to the last phone. The CPU is the whole run's, with the drill'
 **The aim of 0.7 is missed: it is 0.75 to 0.8.** A machine that is twice as slow as the others now keeps up. One that is 2.7 times as slow is at the edge, since fresh messages alone
 take 80 to 90% of it. One that is four times as slow cannot check the status, and **its SOS are still 20 s late or more.**
 
+[At full size](full-size-gathering.md), the median machine went from 116 to 96 µs, and Reach still broke.
+
+## On one machine
+
+[The drill of 40](slow-phones.md) and the chain of five ran side by side, three times, on a quiet machine of 32 cores. Each had cores of its own, and all shared one disk, which the chain keeps busy.
+The first round was the worst for both builds. The aims are SOS in 3 s, and at 0.012 status in 5 s.
+
+| seconds at p99, at the starved phones | `2ccdd09f`, before | `b6749eb7` |
+| --- | --- | --- |
+| share 0.012: SOS | 1.8, 1.3, 1.6 | 1.7, 2.0; 1.6, 1.7; 1.3, 1.4 |
+| status | **7.9**, 2.9, 2.7 | **7.7, 7.2**; 3.0, 2.5; 2.3, 2.8 |
+| share 0.006: SOS | **5.8**, 2.3, 2.6 | **24.6, 5.1; 3.6**, 2.9; 2.8, **3.3** |
+
+**So a lone starved phone gains nothing, and at 0.006 it may have lost half a second.** I did not trace that. It gathers too, which adds up to 100 ms to each round, so the first thing to try is a thrifty leaf that does not.
+The others' p99 was 0.4 s or less in all 12 later runs, and nothing was refused. With the old build it was once 3.1 s, and on busy cores that refused 167 where the new one beside it refused none.
+
+The chain saved 11,400, 11,200 and 10,900 a second of the 20,000 offered, and refused none. On cores that others were using it saved 5,000, before one more change: each status over a Unix socket had read the folder of trusted keys, which was 7% of a node.
+
 ## Wrong guesses
 
 - **The first gain was an accident.** Nodes took the time for which frames had lain in the radio for a wait for air. The whole mesh went over to [waves](backbone.md), gave up its side lanes,
