@@ -25,7 +25,17 @@ A `hostapd` that is killed leaves the adapter an access point, and the next one 
 A model that followed the manual found four faults in the form, which are mended. A mistyped pass replaced her own. A form from before her call made a second one. A check-in still showed above her open SOS. And a stranger who typed "Boat 7" looked like the enrolled crew.
 It also found that sealing had hidden a caller's name from the warning beside her check-in, even at the desk.
 
+## What the vendors say
+
+| source | its rule | the help point |
+| --- | --- | --- |
+| Android's `NetworkMonitor` | A redirect means a portal, unless the name gave a private address | A 302, from an address that is not private |
+| Microsoft's "Captive portals", and its answers on NCSI | A status such as 302 means a hotspot. Redirect every request alike, and never pass the probe with no internet | Each probe of Windows 8 to 11 gets the same 302, before and after her call |
+| Apple's "How to modernize your captive network" | iOS probes as it joins, and shows the page that intercepts that. From iOS 14 it also takes the DHCP option | The probe is intercepted. The option is sent with a trusted certificate |
+
+Only the first part of Apple's page was at hand. The address of its probe is from others' descriptions, but every name and path gets the same answer.
+
 ## Not tried
 
-No real phone, adapter or NetworkManager: the test has a script in place of `nmcli`. The probes are the systems' published addresses, sent by Go's client. Android's rule is from its source. Apple's and Microsoft's are from others' descriptions, and not from their own pages.
+No real phone, adapter or NetworkManager: the test has a script in place of `nmcli`. The probes are the systems' published addresses, sent by Go's client.
 The Debian service cannot run one, since it has no right to change the network. A crew's phone does not offer the form on its hotspot.
