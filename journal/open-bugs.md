@@ -55,6 +55,7 @@ The testers were models, and so were the authors.
 
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
+| A caller with nothing sealed, whose call is joined to a sealed one, never gets the words that were written before her node sent its key, as while it was out of reach. One that knows no county sends none | `TestKnownBugAJoinedCallerWhoWasOutOfReachNeverGetsTheDesksWords` | [It came with sealing such a row's answers](bugs/answers-public-on-a-mixed-row.md), which used to reach her in public. The writer's page names her call. The desk could send the words again once her key comes. |
 | [An honest SOS is late under spam](bugs/sos-under-spam.md) on a slow radio: in 1 draw of 280. An earlier build was late in 5 of 9 with spam of one byte | `TestKnownBugHonestSOSCanBeLateUnderALongFloodOfSpam` | |
 | In a mesh of over 250 nodes on a slow radio, [an honest SOS may not arrive until spam ends](bugs/sos-under-spam.md) | `TestKnownBugSpamBuriesHonestSOSInALargeMeshOnASlowRadio` | To take any lasting flood for spam cured it, and made honest SOS late. |
 | [A full relay that has missed more than it can keep](design/last-check.md#a-full-relay-can-keep-older-status-than-it-declines) can keep one neighbour's older status, and never fetch another's newer. It passes both on. `b099ad5` does it too | `TestKnownBugFullRelayKeepsOlderStatusThanItDeclines` | It broke `reach` in the long outside check on seed 2101. [One fix](bugs/older-status-before-newer.md) lost SOS from brief visitors, and so did a second: in 9 worlds of 71, against 4. |
@@ -81,7 +82,7 @@ The testers were models, and so were the authors.
 | [Full Bluetooth between phones](design/shared-air.md) sometimes breaks reach | `TestKnownBugFullPhoneBluetoothBreaksReach` | SOS alone nearly fill it, and are late in about 1 draw of 100. **[With one admission](design/one-admission.md#where-it-stands) `phone-surge`'s status was late on 3 seeds of 20,** and on none before. |
 | With a sixth more messages, `bluetooth-boats` [heals late](bugs/late-worlds.md) | `TestKnownBugBluetoothBoatsHealLate` | |
 | [A few overloaded random worlds](design/plentiful-air.md#late-random-worlds) are late: 3 of 585, against 1 at `1340687`. Run to its end, `unequal` 7140 breaks reach 23,095 times. All arrive | `TestKnownBugOverloadedWorldsOfUnequalRadiosAreLate` | Pieces admit their fill and then merge. One slow phone's case is not traced. |
-| In overloaded world 9300013, of hubs, messages are late, SOS among them. Some take over a minute. All arrive | `TestKnownBugOverloadedHubsHoldStatusUp` | Not traced. |
+| In overloaded world 9300013, of hubs, messages are late, SOS among them. Some take over a minute. All arrive | `TestKnownBugOverloadedHubsHoldStatusUp`, `TestKnownBugOverloadedHubsMissTheDeadlineOfNeverLost` | Not traced. **It has got worse since `a5c5da7a`:** of 12 draws, 11 break reach, up to 2,017 times, and 2 the deadline of `never_lost`. Then 5 did, up to 382 times, and none. |
 | [Plain worlds 122753 and 700044](bugs/late-worlds.md) are late, by bursts that nearly fill the deadline. So are 8100238 and some hard worlds, by up to 100 s | `TestKnownBugAFewPlainWorldsAreLate` | No one mechanism is the cause. |
 | [Worlds `overload` 7280 and `unequal` 7245](design/plentiful-air.md) are late on some of their draws. A phone with under four links can miss the 30 s, as in [five plain worlds](bugs/late-worlds.md#five-worlds-of-two-links) | `TestKnownBugSomeHardWorldsAreLateOnMostDraws`, `TestKnownBugPhonesWithUnderFourLinksAreLate` | |
 | [Gateways](design/gateway.md) can take over ten minutes with a call: often with small packets or a low duty, and sometimes among many hidden senders | `TestKnownBugSmallPacketsLeaveCallsOfAFloodBehind` | Hidden senders collide. |
@@ -108,7 +109,7 @@ The testers were models, and so were the authors.
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
 | [Telling the users of a node's machine apart](bugs/local-user-speaks-as-county.md) has not been run on macOS or Windows | `TestTheSystemTellsTheNodesOwnUserFromNobodyKnown`, which only those systems run | |
-| A flood under many keys buries real calls in a crew's list of the latest. False notices push out orders where the desk is not trusted | `TestKnownBugAFloodUnderManyKeysBuriesACall`, and two more in the notes | [A proof, and an attempt that cost every full phone](bugs/flood-under-many-keys.md). |
+| A flood under many keys buries real calls in a crew's list of the latest. If it claims that lives are in danger, it pushes ordinary calls that come during it off full phones. False notices push out orders where the desk is not trusted | `TestKnownBugAFloodUnderManyKeysBuriesACall`, `TestKnownBugFloodThatClaimsLivesPushesLaterCallsOffASmallPhone`, and two more in the notes | [A proof, and an attempt that cost every full phone](bugs/flood-under-many-keys.md). |
 | Nothing checks a CAP alert's signature, or the APK that one phone gives another | `TestKnownBugAnAlertWithAFalseSignatureIsRead`; no test of the APK | [Neither has anything to be checked against](bugs/unchecked-signatures.md). |
 | `/v1/latest` ranks as newest an SOS that a paused relay had held | `TestKnownBugLatestRanksAnSOSThatARelayHeldByItsArrival` | [It looks like one from a slow clock](bugs/latest-ranks-held-sos.md). |
 | A neighbour can confirm a message falsely, or call an SOS old | `TestKnownBugNeighbourCanMakeAMessageSeemPassed`, `TestKnownBugNeighbourCanSlowAnSOSByCallingItOld` | Proof of storage would be a feature, and no signature covers an age. |

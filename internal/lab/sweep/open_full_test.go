@@ -77,6 +77,18 @@ func TestKnownBugOverloadedHubsHoldStatusUp(t *testing.T) {
 	knownbug.Shows(t, draws.FirstMiss(t, 100, checked(lengthened(worlds.Random(worlds.Overload, 9300013)), wantAllInTheEnd)))
 }
 
+func TestKnownBugOverloadedHubsMissTheDeadlineOfNeverLost(t *testing.T) {
+	t.Parallel()
+	world := lengthened(worlds.Random(worlds.Overload, 9300013))
+	knownbug.Shows(t, draws.FirstMiss(t, 100, func(t *testing.T, draw int64) error {
+		report := run(t, redrawn(world, draw))
+		if wantAllInTheEnd(t, report); report.Broken[judge.NeverLost] == 0 {
+			return nil
+		}
+		return report.Err()
+	}))
+}
+
 // SOS alone take two thirds of a relay's radio, so a phone that falls behind has little room to catch up.
 func TestSOSThatFillPhoneBluetoothAreOnTime(t *testing.T) {
 	if t.Parallel(); testing.Short() {
