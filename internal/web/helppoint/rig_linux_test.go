@@ -119,7 +119,7 @@ func (p *phone) join(t *testing.T, name string) {
 	t.Helper()
 	p.sh("ip link set %s up", p.adapter)
 	eventually(t, "the Wi-Fi "+name, time.Minute, func() bool {
-		p.sh("iw dev %s connect -w '%s' || true", p.adapter, name)
+		p.sh("iw dev %s connect '%s' || true", p.adapter, name) // with -w it waits for ever if it misses the event
 		return strings.HasPrefix(p.sh("iw dev %s link", p.adapter), "Connected")
 	})
 	p.takeLease()
