@@ -55,7 +55,6 @@ The testers were models, and so were the authors.
 
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
-| A caller with nothing sealed, whose call is joined to a sealed one, never gets the words that were written before her node sent its key, as while it was out of reach. One that knows no county sends none | `TestKnownBugAJoinedCallerWhoWasOutOfReachNeverGetsTheDesksWords` | [It came with sealing such a row's answers](bugs/answers-public-on-a-mixed-row.md), which used to reach her in public. The writer's page names her call. The desk could send the words again once her key comes. |
 | [An honest SOS is late under spam](bugs/sos-under-spam.md) on a slow radio: in 1 draw of 280. An earlier build was late in 5 of 9 with spam of one byte | `TestKnownBugHonestSOSCanBeLateUnderALongFloodOfSpam` | |
 | In a mesh of over 250 nodes on a slow radio, [an honest SOS may not arrive until spam ends](bugs/sos-under-spam.md) | `TestKnownBugSpamBuriesHonestSOSInALargeMeshOnASlowRadio` | To take any lasting flood for spam cured it, and made honest SOS late. |
 | [A full relay that has missed more than it can keep](design/last-check.md#a-full-relay-can-keep-older-status-than-it-declines) can keep one neighbour's older status, and never fetch another's newer. It passes both on. `b099ad5` does it too | `TestKnownBugFullRelayKeepsOlderStatusThanItDeclines` | It broke `reach` in the long outside check on seed 2101. [One fix](bugs/older-status-before-newer.md) lost SOS from brief visitors, and so did a second: in 9 worlds of 71, against 4. |

@@ -86,12 +86,12 @@ func TestEachCallerOfARowReadsItsAnswers(t *testing.T) {
 }
 
 // said is all the answers that a node can read on one call.
-func (m *member) said(id floodlight.ID) (all string, keyless []string) {
+func (m *member) said(id floodlight.ID) (all string, seals bool) {
 	m.read(func(v *index.View) {
 		g, _ := v.Group(id, 99)
-		all, keyless = fmt.Sprint(g.Replies, g.Assignments), g.Keyless()
+		all, seals = fmt.Sprint(g.Replies, g.Assignments), g.SealsAnswers()
 	})
-	return all, keyless
+	return all, seals
 }
 
 func TestARowWithAnOpenCallHasSealedAnswersThatItsCallerReads(t *testing.T) {
@@ -117,13 +117,17 @@ func answerMixedRow(p *parish, openLeads, away bool) {
 	}
 	bob.reach(!away)
 	p.desk.say("", duplicate, call.Intent{Act: call.Join, Into: main.String()})
-	p.desk.say("", main, call.Intent{Act: call.Assign, Crew: joe.signOn("", "Joe"), Text: "Ask for Ortiz"})
-	joe.say("", main, call.Intent{Act: call.OnMyWay, Text: "Ortiz one"})
-	p.desk.say("", main, call.Intent{Act: call.Note, Text: "Ortiz two", Words: call.ForCounty})
-	if _, keyless := p.desk.said(main); (len(keyless) == 1) != away {
-		p.t.Errorf("the clerk is told that %v cannot read them", keyless)
+	var words call.Audience
+	if away { // they are then sealed only if their writer insists
+		words = call.ForCounty
 	}
-	_, err := p.desk.Writer.Act(p.t.Context(), open, speaker(""), call.Intent{Act: call.Note, Text: "Is Ortiz with you?"}, "")
+	p.desk.say("", main, call.Intent{Act: call.Assign, Crew: joe.signOn("", "Joe"), Text: "Ask for Ortiz", Words: words})
+	joe.say("", main, call.Intent{Act: call.OnMyWay, Text: "Ortiz one", Words: words})
+	p.desk.say("", main, call.Intent{Act: call.Note, Text: "Ortiz two", Words: call.ForCounty})
+	if _, seals := p.desk.said(main); seals == away {
+		p.t.Errorf("the clerk is told that they are sealed: %v", seals)
+	}
+	_, err := p.desk.Writer.Act(p.t.Context(), open, speaker(""), call.Intent{Act: call.Note, Text: "Is Ortiz with you?", Words: words}, "")
 	if errors.Is(err, call.ErrMalformed) != (away && !openLeads) {
 		p.t.Errorf("a note to the open call gives %v", err)
 	}
@@ -135,9 +139,9 @@ func answerMixedRow(p *parish, openLeads, away bool) {
 	if job := fmt.Sprint(joe.row(main)); !strings.Contains(job, "Ask for Ortiz") || joe.row(main).Coming != 1 {
 		p.t.Errorf("the volunteer has %s", job)
 	}
-	for _, words := range []string{"one", "two", "three"} {
-		if strings.Count(hers, "Ortiz "+words) != 1 || strings.Contains(his, "Ortiz "+words) != (!away || words == "three") {
-			p.t.Errorf("of %q, she reads %s\nand he %s", words, hers, his)
+	for _, nth := range []string{"one", "two", "three"} {
+		if strings.Count(hers, "Ortiz "+nth) != 1 || strings.Contains(his, "Ortiz "+nth) != (!away || nth == "three") {
+			p.t.Errorf("of %q, she reads %s\nand he %s", nth, hers, his)
 		}
 	}
 	p.wantHidden("38.314", "Ortiz")
@@ -152,6 +156,34 @@ func answerMixedRow(p *parish, openLeads, away bool) {
 	p.desk.say("", open, call.Intent{Act: call.Note, Text: "Go to the roof"})
 	if all, _ := stranger.said(open); !strings.Contains(all, "Go to the roof") {
 		p.t.Errorf("a neighbour reads %s", all)
+	}
+}
+
+// His call has nothing sealed, so his node sends a key only once it has heard of the join.
+func TestAJoinedCallerWhoWasOutOfReachGetsTheDesksWords(t *testing.T) {
+	for _, openLeads := range []bool{false, true} {
+		t.Run(fmt.Sprint(openLeads), func(t *testing.T) {
+			inSealingParish(t, func(p *parish) {
+				ann, bob := p.add(), p.add()
+				p.settle()
+				sealed, open := ann.calls("", private, ""), bob.sos("open")
+				main, duplicate := sealed, open
+				if openLeads {
+					main, duplicate = open, sealed
+				}
+				bob.reach(false)
+				p.desk.say("", duplicate, call.Intent{Act: call.Join, Into: main.String()})
+				p.desk.say("", main, call.Intent{Act: call.Note, Text: "Go to the roof"})
+				bob.reach(true)
+				p.settle()
+				p.wantHidden("38.314", marker)
+				hers, _ := ann.said(sealed)
+				his, _ := bob.said(open)
+				if !strings.Contains(hers, "Go to the roof") || !strings.Contains(his, "Go to the roof") {
+					p.t.Errorf("she reads %s\nand he %s", hers, his)
+				}
+			})
+		})
 	}
 }
 

@@ -6,4 +6,6 @@
 
 **Fix.** [The call's node sends a key](../design/sealed.md#answers) when it hears of the join, the row decides once who reads an answer, and the page sends the choice that it has shown.
 
-**Tests.** `TestARowWithAnOpenCallHasSealedAnswersThatItsCallerReads`, and in a browser `TestAnAnswerGoesAsItsFormSaidThoughAnOpenCallIsJoined`.
+**The first fix went too far.** It withheld the words from a call that had no key yet, so a caller who was out of reach was never told to go to the roof. A second reader found that. A row's answers are now public until each open call has a key, unless their writer insists.
+
+**Tests.** `TestAJoinedCallerWhoWasOutOfReachGetsTheDesksWords`, `TestARowWithAnOpenCallHasSealedAnswersThatItsCallerReads`, and in a browser `TestAnAnswerGoesAsItsFormSaidThoughAnOpenCallIsJoined`.

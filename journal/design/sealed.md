@@ -34,7 +34,7 @@ At first answers were public, with a warning on the pages. "On our way, Mrs Orti
 | Within the act? | In a message of their own | An amateur gateway would have to drop the claim with its words. |
 | After the act, like her part? | Before it, and the act has their hash | Words that follow can be lost to a crash, and each alert would first quote `[sealed]`. A claim waits one more sync, which an SOS must not. |
 | Are all answers sealed? | Those of a node that can read the call | A neighbour has nothing to give away, could not read his own words again, and needs other neighbours to read them. |
-| A row with a call that has no key | Its node sends one when it hears of the join. Until then that call goes without sealed words, and the page names it | At first that copy was public, which gave away what the row's other callers had sealed. A key with every call costs each a second message. A desk could seal to her signing key, which would also reach a phone that is off, but that uses one key for two jobs. |
+| A row with a call that has no key | Its node sends one when it hears of the join. Until then the row's answers are public, and the page says so | To withhold "go to the roof" from one of its callers puts the defence above the rescue. With no key ever, each answer could give away what the others had sealed. A key with every call costs each a second message. A desk could seal to her signing key, which would also reach a phone that is off, but that uses one key for two jobs. |
 | Who decides that words are sealed? | The page, as it has shown it | The node may decide otherwise by the time that a waiting answer reaches it. It also sealed a sheet's crew's words that the page had called public, which that crew could then not read. |
 | How do a row's other callers read a crew's words? | Each call gets them as a note, under its own key | To give one caller another's key gives her the other's details. |
 | What does a guest's ration count? | The act and its words as one | As two, a guest with one token would spend it on the words at each retry, and never send the act. |

@@ -203,19 +203,12 @@ func (g *Group) Help() (coming int, elsewhere []call.Reply) {
 	return coming, elsewhere
 }
 
-// SealsAnswers reports whether the reader's words will be sealed, since it can read something that one of the row's callers has sealed.
+// SealsAnswers reports whether the reader's words will be sealed, since it can read something that one of the row's callers
+// has sealed. They are not while an open call has no key, as its caller must be reached.
 func (g *Group) SealsAnswers() bool {
-	return g.Call.SealsAnswers || slices.ContainsFunc(g.Others(), func(c Call) bool { return c.SealsAnswers })
-}
-
-// Keyless gives the codes of those open calls whose callers cannot be sent sealed words.
-func (g *Group) Keyless() (codes []string) {
-	for _, c := range append(slices.Clip(g.Others()), g.Call) {
-		if !c.HasKey && c.State == call.StateOpen {
-			codes = append(codes, c.Code.String())
-		}
-	}
-	return codes
+	row := append(slices.Clip(g.Others()), g.Call)
+	return slices.ContainsFunc(row, func(c Call) bool { return c.SealsAnswers }) &&
+		!slices.ContainsFunc(row, func(c Call) bool { return !c.HasKey && c.State == call.StateOpen })
 }
 
 // CountsOn reports whether a crew has been given the call, or has said that it is going there.

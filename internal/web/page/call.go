@@ -91,7 +91,6 @@ type shownCall struct {
 	Sealed       call.Sealing `json:"sealed,omitzero"`
 	PlaceHidden  bool         `json:"place_hidden,omitzero"`
 	SealsAnswers bool         `json:"seals_answers,omitzero"`
-	Keyless      []string     `json:"keyless,omitempty"` // the calls of its row that would go without those words
 
 	State        call.State `json:"state"`
 	ClosedBy     string     `json:"closed_by,omitzero"`

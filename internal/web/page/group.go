@@ -51,9 +51,7 @@ func (r reader) group(g index.Group, replies int) *shownCall {
 	if !r.seesAll() {
 		return got
 	}
-	if got.SealsAnswers = g.SealsAnswers(); got.SealsAnswers {
-		got.Keyless = g.Keyless()
-	}
+	got.SealsAnswers = g.SealsAnswers()
 	for _, a := range g.Assignments {
 		given := assignment{a.Message.ID.String(), a.Crew, a.CrewName, a.Verified, a.Text, a.State}
 		if got.Assignments = append(got.Assignments, given); a.Crew == r.crew {

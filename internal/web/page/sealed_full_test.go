@@ -295,12 +295,12 @@ func TestAnAnswerGoesAsItsFormSaidThoughAnOpenCallIsJoined(t *testing.T) {
 	desk.direct(open, call.Intent{Act: call.Join, Into: id.String()})
 	choose(clerk, call.CodeOf(id).String())
 	clerk.Click("#acts [name=note]")
-	clerk.See("#note-row", "whoever made "+call.CodeOf(open).String()+" cannot read private words")
-	clerk.Fill("#note", "Stay by the heron")
+	clerk.See("#note-row", "Anyone can read your words")
+	clerk.Fill("#note", "Go to the roof")
 	clerk.Look("sealed-mixed-row")
 	clerk.Click("#choices [name=do]")
-	her.See("#own .replies", "Stay by the heron")
-	if all := desk.fetch("/v1/messages", "desk"); strings.Contains(all, "heron") || !strings.Contains(all, "ladder") {
+	her.See("#own .replies", "Go to the roof")
+	if all := desk.fetch("/v1/messages", "desk"); strings.Contains(all, "heron") || !strings.Contains(all, "ladder") || !strings.Contains(all, "Go to the roof") {
 		t.Errorf("the mesh carries %s", all)
 	}
 }

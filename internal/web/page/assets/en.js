@@ -507,8 +507,6 @@ export const en = {
     words: "(words for the county)",
     answer: "(private words)",
     answerSealed: "Only the caller, the county and her crews read your words.",
-    /** @type {OfText} */
-    keyless: (codes) => `But whoever made ${codes} cannot read private words, and will not get these.`,
     answerOpen: "Anyone can read your words. Repeat no private detail.",
     sealAnswer: "Keep them private",
     states: {

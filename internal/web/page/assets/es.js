@@ -430,7 +430,6 @@ export const es = {
     words: "(palabras para el condado)",
     answer: "(palabras privadas)",
     answerSealed: "Solo quien llama, el condado y sus equipos leen sus palabras.",
-    keyless: (codes) => `Pero quien hizo la llamada ${codes} no puede leer palabras privadas, y no recibirá estas.`,
     answerOpen: "Cualquiera puede leer sus palabras. No repita ningún dato privado.",
     sealAnswer: "Mantenerlas privadas",
     states: {

@@ -98,7 +98,6 @@ import { randomName, Stored } from "./storage.js";
  * @property {number} [neighbours]
  * @property {boolean} [place_hidden]
  * @property {boolean} [seals_answers]
- * @property {string[]} [keyless]
  * @property {"read" | "closed" | "missing"} [sealed]
  * @property {number} lapsed_claims
  * @property {number} said_resolved

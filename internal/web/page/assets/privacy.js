@@ -70,11 +70,9 @@ export class AnswerPrivacy {
   /** @param {Call} [call] that the words answer */
   show(call) {
     this.#seals = call?.seals_answers === true && !this.#open;
-    const keyless = this.#seals && call?.keyless ? ` ${say.seal.keyless(call.keyless.join(", "))}` : "";
-    this.#line.classList.toggle("warn", keyless !== "");
     this.#line.hidden = !call?.seals_answers && ![call, ...(call?.duplicates ?? [])].some((one) => one?.sealed);
     this.#toggle.hidden = !call?.seals_answers;
-    setText(this.#whoReads, this.#seals ? say.seal.answerSealed + keyless : say.seal.answerOpen);
+    setText(this.#whoReads, this.#seals ? say.seal.answerSealed : say.seal.answerOpen);
     setText(this.#toggle, this.#open ? say.seal.sealAnswer : say.seal.openWords);
   }
 }
