@@ -38,7 +38,8 @@ The testers were models, and so were the authors.
 
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
-| After three days, a newcomer to a village of full phones lacks 24 of 436 open calls, and shows 94 ended ones as open | no test; `bench/days -village -seed 71` fails after half an hour | [Not traced](design/matters.md#long-runs). Their own messages have over half of each disk, and each segment's open calls take a block of the rest. |
+| A full phone gives up open calls that came far apart, though they would take little of its room. After three days, a newcomer to a village of such phones lacked 24 of 436 | `TestKnownBugFullPhoneGivesUpOpenCallsThatCameFarApart` | [Each segment's open calls take a block](bugs/village.md#open-calls-are-lost). Merge the pieces of different segments. |
+| A newcomer that fills up from several phones' histories shows some ended calls as open: 94 of 23,438 in that village | `TestKnownBugNewcomerThatFillsUpFromSeveralHoldersShowsEndedCalls` | [It fetches calls older than ends that it has passed over or given up](bugs/village.md#ended-calls-show-as-open). One fix was tried, and failed. |
 | A duplicate that was closed with its row can open again, for an earlier release's update | `TestKnownBugAnEarlierReleasesUpdateAfterACloseReopensTheWholeRow` | [It came with the desk's own acts](design/follow-ups.md), and errs towards an open call. Such an update does not say whether it followed the close. |
 | A call from before its node was wiped, and the one that continues it, are two rows | `TestKnownBugACallFromBeforeAWipeAndTheOneThatContinuesItAreTwoRows` | [A stranger could send the same bytes](bugs/lost-call-continued-makes-two.md). |
 | [A call can still outlast its end on a full node](design/words-with-their-calls.md#what-is-left), and is then `open` and `partial`: if callers' and desks' own words fill their share of the room, the call comes after its end has gone, [as after a small rise of the limit](bugs/raised-limit-opens-ended-calls.md), or far from it, the room for replies to the node's own calls is full, or the disk fails | `TestKnownBugEndsGoBeforeTheirCallsOnceWordsFillTheirShare`, `TestKnownBugACallThatComesAfterItsEndHasGoneIsOpen` | A caller's and a trusted desk's words go before others'. A stranger can still make calls, and flood them. More room for words cost SOS. |

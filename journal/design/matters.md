@@ -86,9 +86,7 @@ Only the disks were changed. Each run shared its cores, so its CPU is right to a
 | 16 MB | 807, 1,008, 1,084 | 13.2, 19.5, 25.4 | Not checked: a trial of the index that never landed had an endless loop |
 | 10 MB, the default | 865, 1,059, 1,753 | 11.7, 19.7, 21.7 | 412 of 436 open calls after an hour. It showed 94 of 23,438 ended ones as open |
 
-**So the village fails.** At 10 MB the third day costs 66% more than the second, and the newcomer lacks 24 open calls. Neither was traced, nor were the calls' dangers counted.
-The suspect for both is that own messages have over half of each disk by then. Open calls get a quarter of what is left, at a block or more for each segment, and files go sooner while each list is as long as before.
-Merging the pieces of different segments would be the first thing to try, and a village with many more senders the second.
+**So the village fails.** At 10 MB the third day costs 66% more than the second, and the newcomer lacks 24 open calls. The calls' dangers were not counted. [Smaller trials](../bugs/village.md) show how calls are lost and ended ones shown. The cost is not traced.
 
 At 16 MB the third day's heap is 30% over the second's, which the run does not allow. It rose in one step, between hours 36 and 42, and samples each six hours then stayed between 23.3 and 24.5 MB.
 The step is the words of the files that are next to go (`readWords`), 0.8 MB for each phone, which are first read when SOS begin to be given up. A third of the CPU is the scrub, which goes by time and not by messages.
