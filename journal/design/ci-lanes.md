@@ -34,3 +34,8 @@ The changes were not timed one by one.
 
 Side by side, on 16 cores each and beside other work, they took 869 and 1,195 s, and 50 GB. [A stream for each part](tests-of-luck.md) dealt them new draws.
 Spread p99 went from 6.8 to 10.1 s in `tidewater-heavy`, and from 19 to 13.7 s in `tidewater-mixed`, against `461b095`. Other seeds of the first have given [10.6 and 12.7 s](backlog.md), so one run cannot tell a draw from a slower mesh.
+
+## Known bugs under the race detector
+
+The race detector makes a simulation about ten times dearer, and a known bug searches up to 1,200 draws for its symptom. In one run on a busy machine, `sweep` and `node` had taken 62 and 40 CPU-minutes there, and neither had ended.
+Under `-short` such a test now runs its first draw, with its checks of safety. The search is left to the run without the detector, which must still find the symptom. One test of spam, whose single draw took over nine minutes, does not run under `-short` at all.

@@ -81,8 +81,21 @@ func tooMany(t *testing.T, most int, results []error) error {
 }
 
 // FirstMiss runs draws until one misses, and returns that miss, or nil. It suits a known bug that only some draws show.
-// They go in batches that grow, so that a common miss costs few draws and a rare one few rounds.
+// Under -short it runs one draw, for its checks of safety, and leaves the search to the whole run.
 func FirstMiss(t *testing.T, most int, miss func(t *testing.T, draw int64) error) error {
+	t.Helper()
+	if !testing.Short() {
+		return search(t, most, miss)
+	}
+	err := search(t, 1, miss)
+	if err == nil {
+		t.Skip("the first draw does not show it")
+	}
+	return err
+}
+
+// search goes in batches that grow, so that a common miss costs few draws and a rare one few rounds.
+func search(t *testing.T, most int, miss func(t *testing.T, draw int64) error) error {
 	t.Helper()
 	const widest = 32
 	for done := 0; done < most && !t.Failed(); {

@@ -28,7 +28,7 @@ func TestFirstMissStopsAfterTheBatchThatMisses(t *testing.T) {
 		miss      string
 	}{{0, 1, "draw 0: late"}, {5, 7, "draw 5: late"}, {99, 100, "draw 99: late"}, {100, 100, ""}} {
 		var ran atomic.Int64
-		err := FirstMiss(t, 100, func(_ *testing.T, draw int64) error {
+		err := search(t, 100, func(_ *testing.T, draw int64) error {
 			if ran.Add(1); draw >= c.from {
 				return errLate
 			}
