@@ -81,11 +81,41 @@ An overload saves less, mostly since no line of 26 s is left to save once it has
 
 ## What stands in the way
 
-**The first seconds of `phone-surge`.** In the seed that was looked at, the late status was saved 12 to 16 s after the load began. With no lot all three seeds kept reach.
-A lot that shuts at 1 s did not mend them, nor did less growth from SOS. Try a lot that starts under 1 where SOS take half of the radio.
+**The first seconds of `phone-surge`.** See [the next section](#headroom-for-a-surge), whose change is not yet merged.
 
 **The first seconds on a very slow radio.** In `overload` 3 the room is 800 bytes a second, and each of twenty purses may overdraw by a status before anything is heard. With the lot that saved 30 KB in 8 s, where the fair rate saved 7.
 No one of these mended it: no lot, no stretch, purses of 2 s, a delay that counts for more, or an earlier end to overdrafts. A claim could carry its status's luck, so that a small purse overdraws by chance.
 
 **Air does not tell its load under a price of zero.** The valley's step takes it from 26 to 85%, and Jump starts at a price of zero too. Room for the first is a risk to the second.
 The time that a frame waits in the radio's own queue has no jitter in it, and might tell the two apart.
+
+## Headroom for a surge
+
+**The cause.** Full radios pass no more than they carry, so a phone hears about 3.4 KB a second of the 5.5 that are offered. Within 8 s the room has grown to all that they carry, less the SOS that are *heard*.
+So it matches the status that is heard, little is owed, and the lot stays open until a delay is told, 14 to 18 s into the load. The status saved by then waits behind SOS, which go on to take most of the radio.
+The delay is late too. On the preset's seed 516, 8 to 12 s into the load, the median hand-over took 3.5 s while the median phone measured no delay. Why was not traced.
+
+**The change is `56108e85`, which is not merged.** While a load with many SOS is new, the room leaves up to a quarter of the radios unused, so that an excess is heard. That fades as the load lasts with no delay.
+
+*Tuned* is seeds 501 to 520, both of the scenario in the tables above and of the built-in preset, which draws other worlds. *Town* is the preset `phone-town` 501.
+
+| trial | tuned runs that broke reach | town refused |
+| --- | --- | --- |
+| Before | 5 of 40 | 0.3% |
+| A lot that falls to nothing as SOS take 30 to 55% of the room's limit | 4 of the 9 worst | not run |
+| SOS count 1.3 times, and their rise at once | 3 of those 9 | not run |
+| Headroom whenever there is no delay | 0 of 40 | **8.8%** |
+| It fades over 12 s of any load | 2 of 40, and one broke never-lost too | 0 |
+| It fades over 12 s of load with no delay | 1 of 40 | 0 |
+| The same over 20 s (**kept**) | 0 of 40 | 0 |
+
+| preset, in `sim` | before | with the change |
+| --- | --- | --- |
+| `phone-surge` 601 to 620, not tuned on: seeds that broke reach | 3 | **1** |
+| the same: the median of the SOS's p99; of status refused | 11.1; 56% | 8.4; **63%** |
+| `phone-village` 501 to 512, refused | not run | none |
+| `phone-town` 501: p99; that of SOS | 12.8; 12.0 | **14.4; 12.8** |
+| `phone-return` 501 to 503 | kept every promise | the same figures |
+
+Seed 602 still breaks reach, 39 times for 79. Its latest status was saved 9 to 15 s into the load, so a delay that is told sooner is the next thing to try.
+The seeds on which `phone-return` breaks, the random worlds and the tests tagged `full` were not run.
