@@ -25,6 +25,7 @@ These commits are in main's history, but none of their changes is in its files. 
 
 | Work | Base | Commit | What it waits for |
 | --- | --- | --- | --- |
+| [Headroom while a load of SOS is new](design/one-admission.md) | `21e5ead0` | `56108e85` | The mesh's full tests, the random worlds and `phone-return` |
 | [One log of own messages](design/own-log.md) | `bb56e820` | `e4b6b302` | A way to keep them when a running copy is unpacked over a full folder |
 
 ## Every design note
