@@ -247,6 +247,7 @@ var mechanisms = []mechanism{
 	{"squeeze", "Status clears only in the room that SOS leave", "credit TestDelayOnTheRadiosCountsForMoreWhereSOSTakeMostOfThem"},
 	{"untried-air", "A crowd's price comes seconds after the status that fills it", "credit TestUntriedAirIsTriedNoFasterThanItsPriceCanTell"},
 	{"probe", "A radio that was measured too low is found out only under load", "credit TestStatusTriesALittleMoreThanCalmRadiosWereMeasuredAt"},
+	{"headroom", "Full radios pass no more than they carry, so an excess is not heard", "credit TestOverloadOfFullRadiosShutsTheLotBeforeAnyDelayIsTold"},
 	{"lot-by-size", "On a very slow radio many origins would go before one was heard", "credit TestLotLetsFewGoTogetherWhereOneStatusFillsTheRoom"},
 	{"purse-earns", "A pool that moves leaves its debt behind", "credit TestPoolsThatKeepMovingPayNoMoreThanTheRoomOfAFullMesh"},
 	{"lend-by-lines", "Every origin with a line would empty it at the same moment", "credit TestOneOfSeveralWithLongLinesIsLentNothing"},

@@ -22,6 +22,10 @@ const (
 	untriedRoom, untriedMemory = 0.75, 8.0
 	// A radio that was measured too low is found out only under load. So status may try probe more, where SOS are few.
 	probe = 0.25
+	// Full radios pass no more than they carry, so what is heard never exceeds a room that takes all of that.
+	// Where SOS are many, an excess is slow to clear. There the room leaves headroom, until a delay tells the load instead,
+	// or until that load has lasted for long enough to cause one, by its mean over borneMemory.
+	headroom, borneMemory = 0.25, 20.0
 	// Air that has proved full is guessed to carry fullPart of what it did then, and at least lowestGuess of the first guess.
 	// That gives way to the first over guessMemory.
 	fullPart, lowestGuess, guessMemory = 0.7, 0.4, 120.0
@@ -44,6 +48,7 @@ type Reading struct {
 // as the price or the delay rises, and so settles at what the mesh carries. The zero Gauge is ready.
 type Gauge struct {
 	shown      float64 // the status that has been delivered
+	borne      float64 // that and the SOS, over borneMemory, as far as they have met no delay
 	wary, dear float64 // the worst of late: of the delay beyond calmDelay, and of the price
 	short      float64 // by how much the guess has proved too high, as a part of it
 	untried    float64 // see Untried; zero on the radios
@@ -65,6 +70,7 @@ func (g *Gauge) Room(elapsed float64, r Reading) float64 {
 	kept := math.Exp(-elapsed / waryMemory)
 	g.lag, g.wary, g.dear = r.Lag, max(kept*g.wary, min(r.Delay, shutAt)-calmDelay), max(kept*g.dear, min(r.Price, 2*steadyPrice))
 	g.shown *= math.Exp(-elapsed / g.memory())
+	g.borne += (g.Untried()*(g.shown+r.SOS) - g.borne) * (1 - math.Exp(-elapsed/borneMemory))
 	if g.short *= math.Exp(-elapsed / guessMemory); r.Price > steadyPrice && mark.On("guess-learns") {
 		g.short = max(g.short, 1-max(fullPart*(g.shown+r.SOS)/r.Guess, lowestGuess))
 	}
@@ -77,6 +83,15 @@ func (g *Gauge) Room(elapsed float64, r Reading) float64 {
 	growth := max(1-squeeze*r.Delay/shutAt, 0) * (1 + 2/(2+g.wary) + more) / (1 + price*min(price, 1))
 	grown := max(growth*g.shown-r.Surge, growth*2/(2+more)*max(mark.Or("air-sos-part", base, 0), leastPart*r.Guess))
 	guess := r.Guess * (1 - g.short) * min(2*(1-g.dear/steadyPrice), 1) * math.Exp2(-max(r.Delay-calmDelay, 0)/halvedBy)
-	most := max(r.Most-r.SOS, (1+mark.Or("probe", probe, 0)*g.Untried())*(r.Most-2*r.SOS))
-	return max(min(grown, most), guess-r.SOS-r.Surge, r.Least-r.SOS, 1)
+	return max(min(grown, g.most(r)), guess-r.SOS-r.Surge, r.Least-r.SOS, 1)
+}
+
+// most is as far as the room may grow.
+func (g *Gauge) most(r Reading) float64 {
+	sos, kept := r.SOS, 0.0
+	if !r.Shared && mark.On("headroom") {
+		unproved := min(max(2*(1-g.borne/(g.shown+r.SOS+1)), 0), 1)
+		sos, kept = r.SOS+unproved*r.Surge, unproved*headroom*g.Untried()
+	}
+	return max(r.Most*(1-kept)-sos, (1+mark.Or("probe", probe, 0)*g.Untried())*(r.Most-2*sos))
 }

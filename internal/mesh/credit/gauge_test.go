@@ -109,3 +109,24 @@ func TestStatusTriesALittleMoreThanCalmRadiosWereMeasuredAt(t *testing.T) {
 		t.Errorf("it has room for %.0f, for %.0f after a delay, and for %.0f beside many SOS", calm, wary, urgent)
 	}
 }
+
+// The radios pass SOS and status alike, and no more than they carry. No delay has been told yet.
+func TestOverloadOfFullRadiosShutsTheLotBeforeAnyDelayIsTold(t *testing.T) {
+	const step, carries = 0.1, 3500.0
+	lotAfter12s := func(sos, status float64) float64 {
+		g, w := Gauge{}, Word{Open: true, Calm: 1}
+		r, passes := Reading{Guess: carries / 2, Most: carries}, min(carries/(sos+status), 1)
+		for range 120 {
+			g.Hear(passes * status * step)
+			w.Hear(passes*status*step, false)
+			r.SOS += (passes*sos - r.SOS) * step / w.Memory()
+			w.Room = g.Room(step, r)
+			w.Whole = w.Room
+			w.Age(step)
+		}
+		return w.Lot()
+	}
+	if fits, excess := lotAfter12s(0.15*carries, 0.3*carries), lotAfter12s(0.6*carries, 0.9*carries); fits < 1 || excess > 0.5 {
+		t.Errorf("the lot is %.2f under a load that fits, and %.2f under one and a half times what the radios carry", fits, excess)
+	}
+}
