@@ -19,8 +19,6 @@ const (
 	trimming
 	wordKeeping
 	rekeying
-	gathering
-	blanking
 	relisting
 	puttingBack
 	filtering

@@ -105,7 +105,7 @@ func TestNodeStartsWithoutWhatItCanMakeAgainOnADiskThatMakesNoFile(t *testing.T)
 	synctest.Test(t, func(t *testing.T) {
 		all := course(1, 600)
 		folder := goOn(t, flooded(), 0, all)
-		for _, name := range append(filesOn(folder, format.Keys), format.HeadName, reserveName) {
+		for _, name := range append(filesOn(folder, format.Keys), format.HeadName) {
 			folder.Delete(name)
 		}
 		there := folder.Names()

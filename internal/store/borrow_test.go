@@ -15,7 +15,7 @@ func TestPowerCutWhileALogMakesWayForSOSLeavesTheInboxOpen(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		all := othersOf(course(1, 80))
 		before, full := withUnsealedLog(t, all)
-		full.Put(reserveName, make([]byte, mostReserve/4))
+		setReserve(full, int64(mostReserve/4))
 		log := filesOn(full, format.Log)[0]
 		for step, cut := 1, true; cut; step++ {
 			folder := full.Copy()

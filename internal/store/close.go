@@ -33,9 +33,6 @@ func (s *worker) closeIfDue() {
 	// fast, since sealing one costs as much as relaying fifty messages.
 	most := min(s.steady.SegmentBytes(), max(4*s.closedBytes, 32<<10))
 	most = min(most, max(int64(s.limit)/16, 32<<10)) // on a disk that has shrunk, one segment and its seal must not take all the room
-	if s.blanks.short() {                            // each segment needs new files
-		most = int64(s.steady) / 8
-	}
 	if s.cornered() && !s.closeDue {
 		return
 	}
@@ -67,9 +64,9 @@ func (s *worker) closeSegment() {
 }
 
 func (s *worker) closeAppending() {
-	s.corneredTo = 0
+	s.corneredTo, s.inside = 0, false
 	for i, a := range s.appending {
-		if s.appending[i] = nil; a != nil && (a.stale || a.ahead) {
+		if s.appending[i] = nil; a != nil && a.stale {
 			a.stale = true // so that it is cut back
 			s.spoilt, a.spoiltAt = append(s.spoilt, a), time.Now()
 		} else if a != nil {

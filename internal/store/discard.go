@@ -37,7 +37,7 @@ func (s *worker) addPart(g *stock, f segment.File) *part {
 // get this file's too, or calls would come without their ends.
 func (s *worker) noteCost() {
 	was := s.state.Pinched
-	if s.state.Pinched = 0; s.short || s.quota != 0 || s.starved || s.lifts || s.ledger.Count(ledger.Missed) > 0 {
+	if s.state.Pinched = 0; s.short || s.quota != 0 || s.starved || s.ledger.Count(ledger.Missed) > 0 {
 		s.state.Pinched, s.restless = 1, s.restless || was == 0 // a quiet node has no other cause to sync
 	}
 	s.askFrom, s.pause = 0, 0

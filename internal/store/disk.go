@@ -15,8 +15,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/inbox"
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/identity"
-	"floodlight.example/floodlight/internal/store/pack"
-	"floodlight.example/floodlight/internal/store/refuge"
+	"floodlight.example/floodlight/internal/store/ownlog"
 	"floodlight.example/floodlight/internal/store/segment"
 	"floodlight.example/floodlight/internal/store/vfs"
 )
@@ -39,9 +38,7 @@ type disk struct {
 	logger *slog.Logger
 
 	folder *vfs.Pool
-	blanks *blanks
-	refuge *refuge.Folder
-	packs  *pack.Folder
+	own    *ownlog.Folder
 	block  int64 // in bytes
 	found  foundFiles
 	litter []litter
@@ -63,8 +60,6 @@ type disk struct {
 type foundFiles struct {
 	folder vfs.Folder
 	synced atomic.Bool
-
-	headDigest atomic.Int64 // of the last that was read, written or parked
 }
 
 // secure must work once before anything is built on those files, or deleted because of them.
@@ -83,19 +78,15 @@ func (f *foundFiles) writeHead(head format.Head) error {
 	if err := f.secure(); err != nil {
 		return err
 	}
-	err := head.Write(f.folder)
-	if err == nil {
-		f.headDigest.Store(format.Digest(head.Bytes()))
-	}
-	return err
+	return head.Write(f.folder)
 }
 
 // isStoreName reports whether the store may write, rename or remove a file.
 func isStoreName(name string) bool {
 	name = strings.TrimSuffix(name, vfs.DraftSuffix)
 	_, once := format.ParseName(strings.TrimPrefix(name, asidePrefix))
-	small := []string{format.HeadName, format.SpareHeadName, format.SendersName, homeName, reserveName, mixedName, pinchedName, format.SpentName, format.RestoredName}
-	return once || pack.IsName(name) || slices.Contains(small, name) || identity.IsName(name)
+	small := []string{format.HeadName, format.SpareHeadName, format.SendersName, homeName, mixedName, pinchedName, format.SpentName, format.RestoredName}
+	return once || ownlog.IsName(name) || slices.Contains(small, name) || identity.IsName(name)
 }
 
 // makePrivate mends the modes that a copy of a folder may have lost, once that is known to be a node's.
@@ -139,7 +130,7 @@ func (s *Store) SetHome(place []byte) error {
 // lostPacks counts those that still show no member. As with any file, a read must fail for a while to be damage.
 func (s *disk) lostPacks() (lost int) {
 	for name, cause := range s.unloaded {
-		if !s.packs.Knows(name) && (errors.Is(cause, ErrDamaged) || s.round >= deadRounds) {
+		if !s.own.Knows(name) && (errors.Is(cause, ErrDamaged) || s.round >= deadRounds) {
 			lost++
 		}
 	}
@@ -149,7 +140,7 @@ func (s *disk) lostPacks() (lost int) {
 // lacksAPack reports whether one is there, and has yet to be loaded.
 func (s *disk) lacksAPack() bool {
 	for name := range s.unloaded {
-		if !s.packs.Knows(name) {
+		if !s.own.Knows(name) {
 			return true
 		}
 	}

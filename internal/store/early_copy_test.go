@@ -12,7 +12,7 @@ import (
 func TestCopiesOfUnsealedLogsMakeWayForAnSOS(t *testing.T) {
 	folder := flooded()
 	folder.Fault = func(op memfs.Op, name string, _, _ int64) error {
-		if op == memfs.Write && (strings.HasPrefix(name, "keys") || name == reserveName) {
+		if op == memfs.Write && (strings.HasPrefix(name, "keys") || strings.HasPrefix(name, "mine.")) {
 			return syscall.EIO
 		}
 		return nil

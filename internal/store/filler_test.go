@@ -64,8 +64,9 @@ func TestSOSOnADiskThatIsFullForAMomentCostsNoMessage(t *testing.T) {
 func TestSmallReserveSavesSOSBesideAProgramThatGoesOnFillingTheDisk(t *testing.T) {
 	t.Parallel()
 	const reserve = 64e3 // of a folder of 4 MB
-	p, folder := withRival(t)
-	folder.Put(reserveName, make([]byte, reserve))
+	p, _ := withRival(t)
+	must(t, p.store.own.Provide(reserve))
+	p.store.countOwnLogs()
 	p.store.reserve, p.store.maxBytes = reserve, 64*reserve
 	p.receiveUnread(othersOf(course(1, 2)))
 	for i, m := range ownSOS(0, 10) {

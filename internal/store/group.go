@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"floodlight.example/floodlight/internal/store/format"
-	"floodlight.example/floodlight/internal/store/segment"
+	"floodlight.example/floodlight/internal/store/ownlog"
 	"floodlight.example/floodlight/internal/store/vfs"
 )
 
@@ -26,14 +26,12 @@ type group struct {
 	log, own *appender
 	spoilt   []*appender
 
-	cuts                       int  // of the head
-	packed                     bool // as the head says
-	marks, ownSOS, sheds       bool
-	mayUseReserve, usedReserve bool
-	reserve, keptReserve       int64
-	asks                       int64 // see roomToAskFor
-	granted, grabbed           bool
-	parking
+	inside               *ownlog.Folder // nil unless all is to be written there
+	cuts                 int            // of the head
+	marks, ownSOS, sheds bool
+	mayUseReserve        bool
+	asks                 int64 // see roomToAskFor
+	granted              bool
 
 	// Before the owner's writes are refused for a snapshot's sake, the sync looks whether that still has these files.
 	pinned []format.Name
@@ -50,7 +48,6 @@ type appender struct {
 	// loose is the last seal, if that is not synced. The next sync writes it again, since a failed one may lose it.
 	loose, nextLoose []byte
 	stale            bool      // a failed sync may have left more
-	ahead            bool      // it has room set aside after its end
 	tries            int       // to remove that, since the file was closed
 	spoiltAt         time.Time // when it was
 }
@@ -61,39 +58,27 @@ func (g *group) sync() error {
 	if g.after != nil {
 		<-g.after
 	}
-	if _, waiting := g.refuge.State(); waiting && g.mayUseReserve && len(g.spoilt) == 0 && g.refuge.IsFull() && g.park() {
+	err := g.write()
+	if err == nil {
+		g.granted = g.asks > 0 && g.folder.Grants(g.asks)
 		return nil
 	}
-	for cuts := 0; ; cuts++ {
-		err := g.write()
-		if err == nil {
-			g.granted = g.asks > 0 && g.folder.Grants(g.asks)
-			g.clearRefuge()
-			return nil
-		}
-		// At once, if it can be done: a restart should not bring back what was refused.
-		_, _ = g.log.cutBack(), g.own.cutBack()
-		switch full := vfs.IsFull(err) && !isTooLarge(err); {
-		case full && g.mayUseReserve && g.mustPark() && g.park():
-			return nil
-		case g.parkedInDoubt:
-			return g.failure(err)
-		case full && g.mayUseReserve && (g.hasRival(cuts) && g.grab() || g.cutReserve()):
-		case full:
-			g.shared = survey(g.folder, g.pinned)
-			return &setback{g.failure(err)}
-		case errors.Is(err, vfs.ErrDeleted) && g.log.bytes > 0: // so the segment can be closed, and the next has new files
-			return &setback{g.failure(err)}
-		default:
-			return g.failure(err)
-		}
+	// At once, if it can be done: a restart should not bring back what was refused.
+	_, _ = g.log.cutBack(), g.own.cutBack()
+	switch {
+	case vfs.IsFull(err) && !isTooLarge(err):
+		g.shared = survey(g.folder, g.pinned)
+		return &setback{g.failure(err)}
+	case errors.Is(err, vfs.ErrDeleted) && g.log.bytes > 0: // so the segment can be closed, and the next has new files
+		return &setback{g.failure(err)}
 	}
+	return g.failure(err)
 }
 
 // failure says that the disk is full, and so that nothing was saved, only if no start can find the node's own messages.
 func (g *group) failure(err error) error {
 	logged := g.log.stale && slices.ContainsFunc(g.records, func(r format.Record) bool { return r.Flags&format.Mine != 0 })
-	if logged || g.parkedInDoubt || g.own.stale || slices.ContainsFunc(g.spoilt, func(a *appender) bool { return a.stale && a.name.Shelf == format.Own }) {
+	if logged || g.own.stale || slices.ContainsFunc(g.spoilt, func(a *appender) bool { return a.stale && a.name.Shelf == format.Own }) {
 		return fmt.Errorf("the write has failed, and cannot be undone: %w", err)
 	}
 	return diskError(err)
@@ -124,11 +109,12 @@ func (g *group) write() error {
 			return err
 		}
 	}
-	err := g.refuge.Drain(g.log.name.String(), g.own.name.String())
-	if g.undrained = err != nil; g.undrained {
-		return err
-	}
-	if g.head != nil {
+	if g.head != nil && g.inside != nil {
+		if err := errors.Join(g.secure(), g.inside.PutHead(g.head.Bytes())); err != nil {
+			return err
+		}
+		g.head = nil
+	} else if g.head != nil {
 		if err := g.writeHead(*g.head); err != nil {
 			return err
 		}
@@ -154,21 +140,6 @@ func (g *group) seals() []format.Record {
 		return []format.Record{seal, seal}
 	}
 	return []format.Record{seal}
-}
-
-// cutReserve frees a little of the reserve, and reports whether there was any.
-func (g *group) cutReserve() bool {
-	parked, _ := g.refuge.State()
-	if g.keptReserve = max(g.keptReserve, parked); g.reserve <= g.keptReserve {
-		return false
-	}
-	file, err := g.folder.Open(reserveName)
-	if err != nil {
-		return false
-	}
-	defer file.Close()
-	g.reserve, g.usedReserve = max(g.reserve-segment.SectorBytes*int64(1+len(g.records)/4), g.keptReserve), true
-	return file.Truncate(g.reserve) == nil && file.Sync() == nil
 }
 
 func (a *appender) takes(r format.Record) bool {

@@ -46,7 +46,8 @@ func TestSecondLogMakesWayForAnSOSWhileTheFirstHasNoRoomForItsKeys(t *testing.T)
 		p.start(mustOpen(t, folder))
 		p.endure(othersOf(course(2, 60)), 7)
 		logs := filesOn(folder, format.Log)
-		folder.Put(reserveName, nil)
+		must(t, p.store.own.Provide(0))
+		p.store.countOwnLogs()
 		p.store.reserve = 0
 		for i := 0; slices.ContainsFunc(logs, func(log string) bool { return slices.Contains(folder.Names(), log) }); i++ {
 			folder.Resize(folder.Used()) // another program has taken what was left

@@ -23,7 +23,7 @@ type retiredFile struct {
 }
 
 func (s *room) hasAmpleRoom() bool {
-	return s.next != 0 && !s.closing && s.awaited == 0 && !s.syncsFull && !s.blanks.short() && s.takenBytes()+s.slackBytes() < s.target()/8*7
+	return s.next != 0 && !s.closing && s.awaited == 0 && !s.syncsFull && s.takenBytes()+s.slackBytes() < s.target()/8*7
 }
 
 // retire has a file deleted, though not at once.

@@ -119,7 +119,7 @@ func (s *callKeeper) keepCalls(g *stock, p *part) (going []*part, waits bool) {
 func (s *callKeeper) keepMatters(g *stock, p *part) (waits bool) {
 	numbers := s.keptOf(g, p)
 	switch {
-	case len(numbers) == 0 || !p.hasCalls() || p.carried || p.matters || g.lostSome() || s.starved || s.headDue || s.blanks.short():
+	case len(numbers) == 0 || !p.hasCalls() || p.carried || p.matters || g.lostSome() || s.starved || s.headDue:
 		return false
 	case s.busy[wordKeeping] > 0:
 		return s.awaitsWords() || s.awaited == 0 && s.round < s.wordsAt+listRounds

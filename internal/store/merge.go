@@ -37,7 +37,7 @@ func (s *merger) mergeable() []*run {
 		if s.hurried && (len(s.runs)-first < many || total > mergedAtStart) {
 			continue
 		}
-		if end-first > 1 && (end-first >= many || s.blanks.short() || total >= min(most/16, 1<<20)) && (total >= 3*r.Bytes-r.Bytes/8 || total > most/2 && total > r.Bytes+r.Bytes/8) {
+		if end-first > 1 && (end-first >= many || total >= min(most/16, 1<<20)) && (total >= 3*r.Bytes-r.Bytes/8 || total > most/2 && total > r.Bytes+r.Bytes/8) {
 			return s.runs[first:end]
 		}
 	}

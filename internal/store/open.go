@@ -8,12 +8,11 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/identity"
-	"floodlight.example/floodlight/internal/store/pack"
+	"floodlight.example/floodlight/internal/store/ownlog"
 	"floodlight.example/floodlight/internal/store/segment"
 	"floodlight.example/floodlight/internal/store/vfs"
 )
@@ -30,10 +29,13 @@ func (s *starter) readHead(sizes map[string]int64, files []segment.File) (format
 			return format.Head{}, fmt.Errorf("%w: it has not been brought up from version %d", ErrDamaged, version)
 		case err == nil:
 			sound = value
-			s.found.headDigest.Store(format.Digest(format.Small(format.HeadMagic, version, value)))
+			s.outage = patience(deadRounds * time.Second)
 		case !errors.Is(err, format.ErrDamaged) && !errors.Is(err, fs.ErrNotExist):
 			unread = err
 		}
+	}
+	if value, _, err := format.ParseSmall(s.own.Head(), format.HeadMagic); err == nil {
+		sound = value
 	}
 	switch {
 	case sound != nil:
@@ -93,40 +95,23 @@ func (s *starter) hasMagic(name string) bool {
 	return err == nil && bytes.Equal(b, []byte(format.MagicPrefix))
 }
 
-// list returns the files of the folder, with those in its packs.
-func (s *starter) list() (sizes map[string]int64, packed bool, err error) {
+// list returns the files of the folder, with those in its logs of own messages.
+func (s *starter) list() (sizes map[string]int64, err error) {
 	if sizes, err = s.folder.List(); err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	retries := patience(startPatience)
 	s.unloaded = map[string]error{}
 	for _, name := range slices.Sorted(maps.Keys(sizes)) {
-		if whole, draft := strings.CutSuffix(name, vfs.DraftSuffix); draft && pack.IsName(whole) {
-			s.litter = append(s.litter, litter{name: name, bytes: sizes[name]})
-		}
-		for again := pack.IsName(name); again; packed = true {
-			began := time.Now()
-			err := s.packs.Load(name, sizes)
-			if again = err != nil && !errors.Is(err, ErrDamaged) && retries.allows(began); err != nil && !again {
-				s.unloaded[name] = err
-				s.logger.Error("a file of the node's own messages cannot be read, and will be tried at the next start", "file", name, "cause", err)
+		for began := time.Now(); ownlog.IsName(name) && s.own.Load(name, false) != nil; began = time.Now() {
+			if !retries.allows(began) {
+				if err := s.own.Load(name, true); err != nil {
+					s.unloaded[name] = err
+					s.logger.Error("a file of the node's own messages cannot be read, and will be tried again", "file", name, "cause", err)
+				}
+				break
 			}
 		}
 	}
-	if packed {
-		sizes, err = s.folder.List()
-	}
-	return sizes, packed, err
-}
-
-func (s *starter) loadRefuge() {
-	for retries := patience(startPatience); ; {
-		began := time.Now()
-		if err := s.refuge.Load(); err == nil {
-			return
-		} else if !retries.allows(began) {
-			s.logger.Warn("the reserve cannot be read, so anything that was saved in it waits for the next start", "cause", err)
-			return
-		}
-	}
+	return s.folder.List()
 }

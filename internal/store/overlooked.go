@@ -7,7 +7,7 @@ import (
 
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/ledger"
-	"floodlight.example/floodlight/internal/store/pack"
+	"floodlight.example/floodlight/internal/store/ownlog"
 	"floodlight.example/floodlight/internal/store/segment"
 	"floodlight.example/floodlight/internal/store/vfs"
 )
@@ -45,12 +45,12 @@ func (s *finder) beginRelisting() {
 		return
 	}
 	s.relistIn = s.round + min(s.round, mostRelistRounds)
-	measured, starts, folder, packs := maps.Clone(s.measured), maps.Clone(s.starts), s.folder, s.packs
+	measured, starts, folder, packs := maps.Clone(s.measured), maps.Clone(s.starts), s.folder, s.own
 	var found []overlookedFile
 	s.aside(relisting, func() error {
 		sizes, _ := folder.List() // what fails now is tried the next time
 		for _, text := range slices.Sorted(maps.Keys(sizes)) {
-			if pack.IsName(text) && !packs.Knows(text) && packs.Load(text, sizes) == nil {
+			if ownlog.IsName(text) && !packs.Knows(text) && packs.Load(text, false) == nil {
 				sizes, _ = folder.List()
 			}
 		}
@@ -66,7 +66,6 @@ func (s *finder) beginRelisting() {
 		}
 		return nil
 	}, func(error) {
-		s.head.Packed = s.head.Packed || packs.State().Packs > 0
 		for _, f := range found {
 			switch {
 			case s.starts[f.Start]:

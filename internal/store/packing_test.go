@@ -5,14 +5,13 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
-	"syscall"
 	"testing"
 	"testing/synctest"
 
 	"floodlight.example/floodlight/internal/mesh/inbox"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/store/format"
-	"floodlight.example/floodlight/internal/store/pack"
+	"floodlight.example/floodlight/internal/store/ownlog"
 	"floodlight.example/floodlight/internal/store/segment"
 	"floodlight.example/floodlight/internal/store/storetest"
 	"floodlight.example/floodlight/internal/store/vfs/memfs"
@@ -40,7 +39,7 @@ func (p *phone) scatter(own []*message.Message) bool {
 }
 
 func packsOf(folder *memfs.Folder) []string {
-	return slices.DeleteFunc(folder.Names(), func(name string) bool { return !pack.IsName(name) })
+	return slices.DeleteFunc(folder.Names(), func(name string) bool { return !ownlog.IsName(name) })
 }
 
 // packed returns a closed folder with some more messages, most of them in packs.
@@ -104,24 +103,6 @@ func TestPowerCutAtEveryStepOfPacking(t *testing.T) {
 	}
 }
 
-func TestDamageToAPackCostsAtMostTheMessageThatItHits(t *testing.T) {
-	t.Parallel()
-	own := ownSOS(0, 100)
-	sound := packed(t, flooded(), own)
-	name := packsOf(sound)[0]
-	for at := 0; at < len(sound.Bytes(name)); at += 211 {
-		folder := inBlocks(sound.Copy())
-		flip(folder, name, at, at+1)
-		p := newPhone(t, openLimited(t, folder, packedLimit))
-		if p.scrubAll(); len(heldBy(p.store, own)) < len(own)-1 {
-			t.Fatalf("damage at %d has left %d messages", at, len(heldBy(p.store, own)))
-		}
-		must(t, p.store.Close())
-		folder.Put(pack.NewName(), sound.Bytes(name)) // as a restore does
-		checkHolds(t, openLimited(t, folder, packedLimit), own)
-	}
-}
-
 func TestPacksOfAnotherHistoryAreTakenInOnce(t *testing.T) {
 	t.Parallel()
 	own := ownSOS(0, 100)
@@ -171,38 +152,6 @@ func TestSOSIsRefusedAndDoesNotWaitForEverWhereNoFileCanBeMade(t *testing.T) {
 	}
 }
 
-func TestRoomyFolderKeepsItsVersionThroughManyStarts(t *testing.T) {
-	t.Parallel()
-	folder := inBlocks(flooded())
-	for _, m := range ownSOS(0, 100) {
-		p := newPhone(t, mustOpen(t, folder))
-		p.savesAll([]*message.Message{m})
-		must(t, p.store.Close())
-	}
-	if _, version, _ := format.ParseSmall(folder.Bytes(format.SpareHeadName), format.HeadMagic); version != format.Version {
-		t.Errorf("it has version %d", version)
-	}
-}
-
-func TestEarlierReleasesSmallFilesArePackedAndItsStartPushesNothingOut(t *testing.T) {
-	t.Parallel()
-	folder, own := flooded(), ownSOS(0, 300) // it counted only bytes
-	p := newPhone(t, openLimited(t, folder, packedLimit))
-	p.scatter(own)
-	must(t, p.store.Close())
-	s := openLimited(t, inBlocks(folder), packedLimit)
-	upkeep(s, 3)
-	if had, has := p.store.Stats().Messages, s.Stats().Messages; has < had {
-		t.Errorf("it had %d messages, and has %d", had, has)
-	}
-	p.start(s)
-	p.savesAll(ownSOS(300, 1))
-	upkeep(s, 3)
-	if checkHolds(t, s, own); len(filesOn(folder, format.Own)) > 25 {
-		t.Errorf("%d files are left", len(filesOn(folder, format.Own)))
-	}
-}
-
 func TestSoundFileThatIsRestoredReplacesADamagedOneInAPack(t *testing.T) {
 	t.Parallel()
 	own := ownSOS(0, 60)
@@ -217,56 +166,4 @@ func TestSoundFileThatIsRestoredReplacesADamagedOneInAPack(t *testing.T) {
 	s := openLimited(t, folder, packedLimit)
 	upkeep(s, 10)
 	checkHolds(t, s, own)
-}
-
-func TestLogsThatGoOnADiskWithNoInodesAreNoDamageAfterAPowerCut(t *testing.T) {
-	t.Parallel()
-	folder := inBlocks(goOn(t, flooded(), 0, flood(2500, 200, 300)))
-	for i := range 4 { // the others have been used
-		folder.Put(blankName(i), nil)
-	}
-	var cut *memfs.Folder
-	logs := len(filesOn(folder, format.Log))
-	folder.Fault = func(op memfs.Op, name string, _, _ int64) error {
-		if cut == nil && len(filesOn(folder, format.Log)) < logs {
-			cut = folder.Copy()
-		}
-		if op == memfs.Open && !slices.Contains(folder.Names(), name) {
-			return syscall.ENOSPC
-		}
-		return nil
-	}
-	upkeep(openLimited(t, folder, packedLimit), 3)
-	s := mustOpen(t, cut)
-	if upkeep(s, 30); s.Stats().Damaged > 0 {
-		t.Errorf("it says %+v", s.Stats())
-	}
-}
-
-func TestPackThatFailsAReadIsNotReplacedByADamagedLeftover(t *testing.T) {
-	t.Parallel()
-	folder, own := inBlocks(flooded()), ownSOS(0, 2*17)
-	p := newPhone(t, openLimited(t, folder, packedLimit))
-	for two := range slices.Chunk(own, 2) {
-		p.scatter(two[:1])
-		p.savesAll(two[1:])
-		p.store.closeDue = true
-	}
-	must(t, p.store.Close())
-	for _, name := range slices.Concat(filesOn(folder, format.Log), filesOn(folder, format.Spare)) {
-		folder.Delete(name)
-	}
-	name := packsOf(folder)[0]
-	members, err := pack.Members(bytes.NewReader(folder.Bytes(name)), folder.Sizes()[name])
-	must(t, err)
-	at := slices.IndexFunc(members, func(m pack.Member) bool { return folder.Bytes(m.String()) != nil && m.Bytes > 400 })
-	flip(folder, members[at].String(), 100, 101)
-	failures := 1
-	failReads(folder, name, members[at].Offset+100, members[at].Offset+101, func() bool { failures--; return failures >= 0 })
-	for range 2 {
-		p.start(openLimited(t, folder, packedLimit))
-		upkeep(p.store, 3)
-		must(t, p.store.Close())
-	}
-	checkHolds(t, openLimited(t, folder, packedLimit), own)
 }

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"io/fs"
 	"math/rand/v2"
 	"slices"
@@ -11,7 +10,7 @@ import (
 	"time"
 
 	"floodlight.example/floodlight/internal/store/format"
-	"floodlight.example/floodlight/internal/store/vfs"
+	"floodlight.example/floodlight/internal/store/ownlog"
 	"floodlight.example/floodlight/internal/store/vfs/memfs"
 )
 
@@ -64,21 +63,14 @@ func TestRivalKeepsNoSOSOutWhereANewFileNeedsRoom(t *testing.T) {
 			t.Errorf("%d segments wait for their seals", p.store.unsealed)
 		}
 
-		early := folder.Copy() // but for its reserve, which the copy reads last
 		folder.Fault, folder.Inodes = nil, 0
 		folder.Resize(500e6)
 		upkeep(p.store, 2)
-		early.Put(reserveName, folder.Bytes(reserveName))
-		checkOpensWhole(t, p, early)
 
 		p.insist(later)
 		checkOpensWhole(t, p, folder.Killed())
 		upkeep(p.store, copyRounds+2)
-		if bytes, _ := p.store.refuge.State(); bytes > 0 {
-			t.Errorf("%d bytes of the reserve are still taken", bytes)
-		}
 		must(t, p.store.Close())
-		folder.Delete(reserveName)
 		checkOpensWhole(t, p, folder)
 	})
 }
@@ -137,7 +129,6 @@ func TestPowerCutWhileSOSAreInTheReserveLosesNone(t *testing.T) {
 			folder.Resize(0)
 			upkeep(p.store, 1)
 			p.save(ownSOS(9, 1)[0])
-			p.store.drainedIn -= copyRounds
 			upkeep(p.store, 1)
 			cut = folder.Steps >= folder.CutAt
 			s := mustOpen(t, folder.AfterCut(rand.New(rand.NewPCG(uint64(step), 0)), 0.5))
@@ -154,7 +145,7 @@ func TestSOSThatTheReserveFailedToSyncNeverAppears(t *testing.T) {
 		p.savesAll(ownSOS(0, 1))
 		refused, rival, syncs := ownSOS(1, 1)[0], folder.Fault, 0
 		folder.Fault = func(op memfs.Op, name string, from, to int64) error {
-			if op == memfs.Sync && name == reserveName {
+			if op == memfs.Sync && ownlog.IsName(name) {
 				if syncs++; syncs != 2 { // which undoes the write
 					return syscall.EIO
 				}
@@ -191,55 +182,13 @@ func TestRivalKeepsNoSOSOutBesideASnapshot(t *testing.T) {
 	p, folder := withRival(t)
 	folder.Snapshot(true)
 	p.savesAll(ownSOS(0, 50))
-	if bytes, _ := p.store.refuge.State(); bytes > 0 {
-		t.Errorf("the snapshot has got %d bytes", bytes)
-	}
-}
-
-func TestReserveThatASnapshotSharesIsMadeAgainWhileThereIsRoom(t *testing.T) {
-	t.Parallel()
-	for _, hardLinks := range []bool{false, true} {
-		folder := flooded()
-		folder.Capacity, folder.TellsClones = 500e6, true
-		p := newPhone(t, mustOpen(t, folder))
-		p.savesAll(ownSOS(0, 1))
-		s := p.store
-		upkeep(s, 1)
-		folder.Snapshot(hardLinks)
-		if upkeep(s, crowdedRounds+1); s.open().LogBytes > 0 && !hardLinks {
-			t.Error("the next SOS goes to a block that the snapshot has too")
-		}
-		if cloned, _ := vfs.Cloned(folder, reserveName); cloned || folder.Shared(reserveName) || folder.Sizes()[reserveName] != mostReserve {
-			t.Errorf("it is still shared, or has gone: %v", folder.Sizes())
-		}
-		spare := format.SpareHeadName // whose version is raised in place
-		if cloned, _ := vfs.Cloned(folder, spare); cloned || folder.Shared(spare) || !bytes.Equal(folder.Bytes(spare), folder.Bytes(format.HeadName)) {
-			t.Errorf("the head's spare is still shared, or has changed: %v", folder.Sizes())
-		}
-	}
-}
-
-func TestSnapshotKeepsTheSOSThatWereInItsReserve(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		p, folder := crowdedOut(t)
-		if p.savesAll(ownSOS(0, 1)); !p.store.Stats().Refusing {
-			t.Error("the status does not say that the disk is full")
-		}
-		folder.Snapshot(true)
-		folder.Fault, folder.Inodes = nil, 0
-		folder.Resize(500e6)
-		upkeep(p.store, 2*copyRounds)
-		if folder.Shared(reserveName) || folder.Sizes()[reserveName] == 0 {
-			t.Errorf("it has written to the snapshot's, or has none: %v", folder.Sizes())
-		}
-	})
 }
 
 func TestStartWaitsForAReserveThatCannotBeReadForAMoment(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p, folder := crowdedOut(t)
 		p.savesAll(ownSOS(0, 3))
-		for _, away := range []string{reserveName, format.HeadName} {
+		for _, away := range []string{"mine.", format.HeadName} {
 			for fails, err := range map[memfs.Op]error{memfs.Open: fs.ErrNotExist, memfs.Read: syscall.EIO} {
 				killed, began := folder.Killed(), time.Now()
 				killed.Fault = func(op memfs.Op, name string, _, _ int64) error {
@@ -261,7 +210,7 @@ func TestSOSWaitsForNoWriteThatMustFailOnceOthersAreInTheReserve(t *testing.T) {
 		p.savesAll(ownSOS(0, 1))
 		rival := folder.Fault
 		folder.Fault = func(op memfs.Op, name string, from, to int64) error {
-			if (op == memfs.Open || op == memfs.Write) && name != reserveName {
+			if (op == memfs.Open || op == memfs.Write) && !ownlog.IsName(name) {
 				t.Errorf("it has tried %s", name)
 			}
 			return rival(op, name, from, to)

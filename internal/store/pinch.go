@@ -27,7 +27,7 @@ type pinch struct {
 	firstRefusal, lastRefusal, askedIn int // in seconds
 
 	corneredTo int  // the second
-	crowdedOut bool // a sync has had to leave its writes in the reserve
+	inside     bool // the open segment is in the log of own messages
 
 	pinched   bool // the limit is waiting to fall
 	pinchedIn int  // the second

@@ -171,7 +171,7 @@ func TestBackupThatFillsTheDiskKeepsNoSOSOut(t *testing.T) {
 	t.Parallel()
 	all := course(1, 300)
 	backup := goOn(t, flooded(), 0, nil)
-	backup.Put(reserveName, nil)
+	setReserve(backup, 0)
 	for _, ownFiles := range []bool{true, false} { // without them, logs and spares have the only copies
 		mixed := goOn(t, backup, 0, all).Unpack(backup)
 		for _, name := range filesOn(mixed, format.Own) {
@@ -209,7 +209,7 @@ func noRoomToWrite(op memfs.Op, _ string, _, _ int64) error {
 
 func TestInboxIsShutThoughTheLastForeignFileHasGoneForAnSOS(t *testing.T) {
 	backup := goOn(t, flooded(), 0, nil)
-	backup.Put(reserveName, nil)
+	setReserve(backup, 0)
 	folder := backup.Copy()
 	newPhone(t, mustOpen(t, folder)).endure(course(1, 8)[1:], 5)
 	folder = folder.Copy().Unpack(backup)
@@ -226,7 +226,7 @@ func TestInboxIsShutThoughTheLastForeignFileHasGoneForAnSOS(t *testing.T) {
 
 func TestSOSIsTriedAgainIfItFailsWithASyncThatBeganWithoutIt(t *testing.T) {
 	folder := goOn(t, flooded(), 0, course(1, 100))
-	folder.Put(reserveName, nil)
+	setReserve(folder, 0)
 	folder.Fault = noRoomToWrite
 	s := mustOpen(t, folder)
 	must(t, s.SetMark(inbox.Mark{Receipt: inbox.Receipt{1}}))

@@ -13,6 +13,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/identity"
+	"floodlight.example/floodlight/internal/store/ownlog"
 	"floodlight.example/floodlight/internal/store/segment"
 	"floodlight.example/floodlight/internal/store/storetest"
 	"floodlight.example/floodlight/internal/store/vfs/memfs"
@@ -238,4 +239,13 @@ func ownOf(all []*message.Message) []*message.Message {
 
 func heldBy(s *Store, all []*message.Message) []*message.Message {
 	return slices.DeleteFunc(slices.Clone(all), func(m *message.Message) bool { return !s.Holds(m.Key) })
+}
+
+// setReserve leaves a closed folder so many bytes set aside.
+func setReserve(folder *memfs.Folder, bytes int64) {
+	logs := ownlog.Over(folder)
+	for _, name := range packsOf(folder) {
+		_ = logs.Load(name, false)
+	}
+	_ = logs.Provide(bytes)
 }

@@ -13,7 +13,8 @@ func withRival(t *testing.T) (*phone, *memfs.Folder) {
 	folder.Capacity = 500e6
 	p := newPhone(t, mustOpen(t, folder))
 	p.relay(slices.DeleteFunc(flood(2000, 200, 300), isOwn))
-	folder.Put(reserveName, make([]byte, 1<<20)) // as outside tests
+	must(t, p.store.own.Provide(1<<20))
+	p.store.countOwnLogs()
 	p.store.reserve, p.store.resting[reserving] = 1<<20, true
 	folder.Capacity = folder.Used()
 	folder.Fault = func(op memfs.Op, _ string, _, _ int64) error {

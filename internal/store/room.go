@@ -9,7 +9,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/inbox"
 	"floodlight.example/floodlight/internal/mesh/retention"
 	"floodlight.example/floodlight/internal/store/format"
-	"floodlight.example/floodlight/internal/store/pack"
+	"floodlight.example/floodlight/internal/store/ownlog"
 	"floodlight.example/floodlight/internal/store/segment"
 	"floodlight.example/floodlight/internal/store/vfs"
 )
@@ -17,6 +17,8 @@ import (
 const (
 	// mostUnsyncedBytes bounds the memory that a stalled sync costs.
 	mostUnsyncedBytes = 8 << 20
+	// freeSlackBytes of part-filled blocks do not count, or a tiny folder would hold next to nothing.
+	freeSlackBytes = 128 << 10
 	// mostUnsealed segments may have their part of the ledger in memory, before others' messages wait.
 	mostUnsealed = 6
 )
@@ -54,7 +56,7 @@ type room struct {
 	claiming
 	sharing
 	lingering
-	packed        pack.State
+	logs          ownlog.State
 	group         *group // the sync under way
 	unsyncedBytes int64  // that it and the records for the next take, with all their copies
 	ownBytes      int64  // that the node's own messages take, with the replies that are kept for good
@@ -73,7 +75,8 @@ type room struct {
 // reshaped follows any change to those.
 func (s *room) reshaped() {
 	s.plain.logs.Store(nil)
-	s.shape, s.packed, s.mayBegin = shape{}, s.packs.State(), true
+	s.shape, s.mayBegin = shape{}, true
+	s.countOwnLogs()
 	for _, g := range s.segments[:len(s.segments)-1] {
 		for _, p := range g.parts {
 			if s.closedBytes += p.size(); p.shared {
@@ -84,7 +87,7 @@ func (s *room) reshaped() {
 			} else if _, may := segment.Tiers[p.Shelf]; may && g.sealed {
 				s.spareBytes += p.size()
 			}
-			if !s.packable(p) {
+			if p.Shelf != format.Own {
 				s.slack += s.inBlocks(p.size()) - p.size()
 			}
 		}
@@ -95,7 +98,7 @@ func (s *room) reshaped() {
 	for _, r := range s.runs {
 		s.ledgerBytes, s.slack = s.ledgerBytes+r.Bytes, s.slack+s.inBlocks(r.Bytes)-r.Bytes
 	}
-	s.slack += int64(s.packed.Packs) * (s.block / 2)
+	s.slack += int64(s.logs.Logs) * (s.block / 2)
 }
 
 func diskError(err error) error {
@@ -108,7 +111,7 @@ func diskError(err error) error {
 // fixedBytes is what the folder takes beside its messages.
 func (s *room) fixedBytes() int64 {
 	const smallFiles, startBytes = 512, 2 * 20
-	return s.ledgerBytes + s.senders.Senders.Bytes() + min(s.reserve, 2*s.wantedReserve()) + s.claimed + s.packed.Bytes +
+	return s.ledgerBytes + s.senders.Senders.Bytes() + s.reserve + s.claimed + s.logs.Waste +
 		smallFiles + startBytes*int64(len(s.head.Line))
 }
 
@@ -284,11 +287,6 @@ func (s *room) regainRoom() {
 	}
 }
 
-// freeingInodes reports whether the disk has none, and a chore is under way that may free some.
-func (s *room) freeingInodes() bool {
-	return s.blanks.short() && s.busy[sweeping]+s.busy[folding]+s.busy[merging]+s.busy[gathering] > 0
-}
-
 // outgrownBytes is the part of the ledger that is about to be forgotten, and so pushes no message out.
 func (s *room) outgrownBytes() int64 {
 	if !s.lowered {
@@ -306,18 +304,6 @@ func (s *room) slackBytes() int64 {
 	return max(s.slack-freeSlackBytes, 0)
 }
 
-func (s *room) packable(p *part) bool {
-	return p.Shelf == format.Own && p.Bytes < min(2*s.block, pack.MostMemberBytes, s.packBytes()/4)
-}
-
-// packBytes is the most that one pack is given. On a disk with no inodes, the fewest files matter most.
-func (s *room) packBytes() int64 {
-	if s.blanks.short() {
-		return max(s.steady.RewriteBytes(), 8*pack.MostMemberBytes)
-	}
-	return s.steady.RewriteBytes()
-}
-
 // cramped reports whether the files have taken the room that is kept for seals and merges, as SOS may while those fail.
 func (s *room) cramped() bool {
 	return s.maxBytes > 0 && !s.lowered && s.diskBytes() > retention.Limit(s.maxBytes).Ceiling(retention.OwnSOS)
@@ -328,4 +314,15 @@ func (s *room) wantedReserve() int64 {
 		return min(int64(s.steady)/16, mostReserve)
 	}
 	return min(s.maxBytes/64, mostReserve)
+}
+
+func (s *room) countOwnLogs() {
+	s.logs = s.own.State()
+	s.reserve = s.logs.Reserve
+}
+
+// cornered reports whether the open segment is in the log of own messages, on a disk that still has no room.
+// Meanwhile the store takes nothing else, and gives nothing up.
+func (s *room) cornered() bool {
+	return s.seconds < s.corneredTo && s.said.bytes < s.wantedReserve()
 }

@@ -13,7 +13,6 @@ import (
 // sealer writes what must outlive the logs of closed segments.
 type sealer struct {
 	*worker
-	lifter *lifter
 
 	editions  uint64
 	loan      int64 // of the reserve, that a seal needs before any file can go
@@ -55,9 +54,6 @@ func (s *sealer) beginSeals() {
 	first := true // of those that have no file
 	for at := 0; at < len(s.runs); {
 		r, runs := s.runs[at], s.runs[at:at+1]
-		if s.lifts {
-			runs = s.lifter.sealedWith(at)
-		}
 		due := r.layer != nil && r.file == nil && !r.busy && r.triedIn <= s.round && s.maySeal()
 		if due && (first || !slices.ContainsFunc(runs, (*run).findsMissed)) {
 			s.seal(slices.Clone(runs))
@@ -68,7 +64,7 @@ func (s *sealer) beginSeals() {
 
 // maySeal has a cramped folder give up each log before it seals the next. A start cannot until it knows its state.
 func (s *sealer) maySeal() bool {
-	if s.cramped() || s.blanks.short() {
+	if s.cramped() {
 		return s.next != 0 && s.busy[sealing]+s.busy[sweeping] == 0 && !s.shedWaits
 	}
 	return s.busy[sealing] < mostAtOnce
@@ -131,10 +127,6 @@ func (s *sealer) seal(runs []*run) {
 			if vfs.IsFull(err) && bare && s.spareBytes == 0 {
 				s.loan = 2*segment.SectorBytes + sealedKeyBytes*numbers
 			}
-			if len(stocks) > 0 && !bare && vfs.IsFull(err) && s.spareBytes == 0 && s.blanks.short() {
-				stocks[0].bare = true
-				return
-			}
 			if r.triedIn = s.round + 1; slices.ContainsFunc(readers, func(reader *segment.Reader) bool { return reader.Err != nil }) && s.diskAnswers() {
 				r.failures++
 			}
@@ -146,6 +138,5 @@ func (s *sealer) seal(runs []*run) {
 		at := slices.Index(s.runs, r)
 		s.replaceRuns(at, at+len(runs), made)
 		s.retireDrafts(folder, made.File)
-		s.lifter.dropLifted(stocks)
 	})
 }

@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// reserveName is a file of nothing, which is cut shorter when the owner's SOS or a mark finds the disk full.
-	reserveName = format.ReserveName
 	// mixedName is an empty file, which stands for files that had to go before a seal could allow for their hand-overs.
 	mixedName = "mixed"
 	// pinchedName is an empty file, which says what the State's Pinched does before a sync can.
@@ -30,7 +28,6 @@ type shedder struct {
 	*worker
 	mender     *mender
 	adopter    *adopter
-	lifter     *lifter
 	sealer     *sealer
 	callKeeper *callKeeper
 }
@@ -88,7 +85,7 @@ func (s *shedder) shed() {
 				s.discard(g, p)
 				continue
 			}
-			if s.sealer.shedWaits = s.starved && (s.adopter.shedStray() || s.reclaiming() || s.lifter.liftLogs()); s.sealer.shedWaits {
+			if s.sealer.shedWaits = s.starved && (s.adopter.shedStray() || s.reclaiming()); s.sealer.shedWaits {
 				return
 			}
 			// The open segment is all that is left. It is not closed for each mark of a folder that stays full.
@@ -119,7 +116,7 @@ func (s *shedder) marginOutOfReach(target int64) bool {
 }
 
 func (s *shedder) needsOpenRoom() bool {
-	if s.crowdedOut && !s.open().hasOthers() { // its log is in the reserve
+	if s.inside {
 		return false
 	}
 	return s.awaited != 0 || !s.cornered() && (s.pinched || s.refused && s.couldFit(format.MaxRecordBytes, retention.OthersStatus))

@@ -25,7 +25,6 @@ type starter struct {
 	adopter  *adopter
 	finder   *finder
 	sealer   *sealer
-	packer   *packer
 	shedder  *shedder
 	sweeper  *sweeper
 	merger   *merger
@@ -37,7 +36,7 @@ type starter struct {
 }
 
 func (s *starter) load(keepsKey func(ed25519.PublicKey) bool) error {
-	sizes, packed, err := s.list()
+	sizes, err := s.list()
 	if err != nil {
 		return err
 	}
@@ -53,10 +52,6 @@ func (s *starter) load(keepsKey func(ed25519.PublicKey) bool) error {
 	if s.head, err = s.readHead(sizes, files); err != nil {
 		return err
 	}
-	if s.head.Packed = packed; s.found.headDigest.Load() != 0 { // so it was read
-		s.outage = patience(deadRounds * time.Second)
-	}
-	s.blanks.find(sizes)
 	if err := identity.Recover(s.folder, s.logger, keepsKey); err != nil {
 		return err
 	}
@@ -66,7 +61,7 @@ func (s *starter) load(keepsKey func(ed25519.PublicKey) bool) error {
 	} else if newKey && len(files) > 0 {
 		s.logger.Warn("the data folder had no key, so this node has a new identity")
 	}
-	s.half, s.reserve = s.head.Limit, sizes[reserveName]
+	s.half = s.head.Limit
 	_, s.sweeper.spentNoted = sizes[format.SpentName]
 	_, s.adopter.mixed = sizes[mixedName]
 	_, s.adopter.restored = sizes[format.RestoredName]
@@ -343,13 +338,11 @@ func (s *starter) resume(foreign []segment.File) {
 		s.logger.Warn("the disk takes no writes, so the node stores nothing until it does", "cause", err)
 		s.headDue, s.failures, s.syncsFull = true, 1, vfs.IsFull(err)
 	} else {
-		s.headDue, s.cutsUnsaid, s.packer.packsSaid = false, false, s.head.Packed
+		s.headDue, s.cutsUnsaid = false, false
 	}
 	if s.foreseeShedding(); s.restless {
 		_ = s.syncer.syncNow() // which is logged, and tried again
 	}
-	s.findStranded()
-	s.adopter.adoptStranded()
 	s.adoptAtStart()
 	s.losses, s.drops = 0, 0
 }
@@ -534,19 +527,5 @@ func (s *starter) recallPinch() {
 	if noted, _ := s.folder.Exists(pinchedName); noted {
 		s.pinchNoted.Store(true)
 		s.state.Pinched = 1
-	}
-}
-
-func (s *starter) findStranded() {
-	view, sizes := s.refuge.Unfit()
-	for _, text := range slices.Sorted(maps.Keys(sizes)) {
-		if name, ok := format.ParseName(text); ok && name.Shelf == format.Own {
-			reader := segment.Reader{Folder: view}
-			for r := range reader.Records(segment.File{Name: name, Bytes: sizes[text]}, 0) {
-				if m, ok := segment.Parse(r); ok && m.Flags&format.Mine != 0 {
-					s.adopter.stranded = append(s.adopter.stranded, m)
-				}
-			}
-		}
 	}
 }

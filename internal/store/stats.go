@@ -51,7 +51,7 @@ func (s *Store) Stats() Stats {
 	if s.limit < retention.Unlimited {
 		stats.Limit = int64(s.limit)
 	}
-	stats.Refusing = s.refusing || s.syncsFull || s.crowdedOut || !s.steady.OwnStatusFits(s.ownBytes)
+	stats.Refusing = s.refusing || s.syncsFull || s.inside || !s.steady.OwnStatusFits(s.ownBytes)
 	stats.Full = stats.Refusing || s.limit.Full(s.use())
 	return stats
 }

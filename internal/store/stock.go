@@ -22,8 +22,6 @@ type stock struct {
 	lost     [format.Copies + 2]int32 // of Counts, and then those that it does not count
 	replayed bool                     // so its log alone has said where it ends
 	bare     bool                     // its seal is to make no copies, for want of room
-	borrowed bool                     // the reserve has given room for that
-	liftFrom int                      // the round from which its log may be moved into memory
 	trouble
 }
 
@@ -49,16 +47,10 @@ type part struct {
 	matters bool // it is a piece, all of which is to be kept
 	mixed   bool // or all of which stays for some, since it cannot be made again under another name
 	carried bool // what matters of it has been written as far as that can be
-
-	offered bool // to a pack
-	lifted  bool // it is only in memory
 }
 
 // size is the room that the file takes.
 func (p *part) size() int64 {
-	if p.lifted {
-		return 0
-	}
 	return p.Bytes + p.torn
 }
 

@@ -17,8 +17,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/inbox"
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/ledger"
-	"floodlight.example/floodlight/internal/store/pack"
-	"floodlight.example/floodlight/internal/store/refuge"
+	"floodlight.example/floodlight/internal/store/ownlog"
 	"floodlight.example/floodlight/internal/store/segment"
 	"floodlight.example/floodlight/internal/store/upgrade"
 	"floodlight.example/floodlight/internal/store/vfs"
@@ -65,14 +64,11 @@ type Store struct {
 	adopter
 	finder
 	regainer
-	lifter
 	sealer
-	packer
 	callKeeper
 	shedder
 	sweeper
 	merger
-	parker
 	tidier
 	syncer
 	starter
@@ -89,29 +85,26 @@ func newStore() *Store {
 	s.adopter = adopter{worker: &s.worker, handover: &s.handover, replayer: &s.replayer, mender: &s.mender}
 	s.finder = finder{worker: &s.worker, handover: &s.handover}
 	s.regainer = regainer{worker: &s.worker, handover: &s.handover}
-	s.lifter = lifter{worker: &s.worker, adopter: &s.adopter}
-	s.sealer = sealer{worker: &s.worker, lifter: &s.lifter}
-	s.packer = packer{worker: &s.worker}
+	s.sealer = sealer{worker: &s.worker}
 	s.callKeeper = callKeeper{worker: &s.worker}
 	s.shedder = shedder{
-		worker: &s.worker, mender: &s.mender, adopter: &s.adopter, lifter: &s.lifter, sealer: &s.sealer, callKeeper: &s.callKeeper,
+		worker: &s.worker, mender: &s.mender, adopter: &s.adopter, sealer: &s.sealer, callKeeper: &s.callKeeper,
 	}
-	s.sweeper = sweeper{worker: &s.worker, mender: &s.mender, sealer: &s.sealer, packer: &s.packer}
+	s.sweeper = sweeper{worker: &s.worker, mender: &s.mender, sealer: &s.sealer}
 	s.merger = merger{
 		worker: &s.worker, replayer: &s.replayer, regainer: &s.regainer, sealer: &s.sealer, shedder: &s.shedder, sweeper: &s.sweeper,
 	}
-	s.parker = parker{worker: &s.worker, adopter: &s.adopter}
 	s.tidier = tidier{
 		worker: &s.worker, replayer: &s.replayer, mender: &s.mender, adopter: &s.adopter, finder: &s.finder, regainer: &s.regainer,
-		sealer: &s.sealer, packer: &s.packer, shedder: &s.shedder, sweeper: &s.sweeper, merger: &s.merger,
+		sealer: &s.sealer, shedder: &s.shedder, sweeper: &s.sweeper, merger: &s.merger,
 	}
 	s.syncer = syncer{
 		worker: &s.worker, handover: &s.handover, replayer: &s.replayer, mender: &s.mender, adopter: &s.adopter, finder: &s.finder,
-		lifter: &s.lifter, packer: &s.packer, shedder: &s.shedder, parker: &s.parker,
+		shedder: &s.shedder,
 	}
 	s.starter = starter{
 		worker: &s.worker, handover: &s.handover, replayer: &s.replayer, adopter: &s.adopter, finder: &s.finder, sealer: &s.sealer,
-		packer: &s.packer, shedder: &s.shedder, sweeper: &s.sweeper, merger: &s.merger, tidier: &s.tidier, syncer: &s.syncer,
+		shedder: &s.shedder, sweeper: &s.sweeper, merger: &s.merger, tidier: &s.tidier, syncer: &s.syncer,
 	}
 	return s
 }
@@ -135,18 +128,14 @@ func Open(dir string, opts Options) (*Store, error) {
 
 // OpenFolder is Open for any kind of folder, which it closes in the end.
 func OpenFolder(folder vfs.Folder, opts Options) (*Store, error) {
-	block, diskBytes, keepsCutRoom := folder.BlockBytes(), vfs.DiskBytes(folder), vfs.KeepsCutRoom(folder)
+	block, diskBytes := folder.BlockBytes(), vfs.DiskBytes(folder)
 	folder, err := upgrade.Run(vfs.Lenient(folder), upgrade.Options{MaxBytes: opts.MaxBytes, Logger: opts.Logger, Judge: opts.Orders})
 	if err != nil {
 		return nil, errors.Join(err, folder.Close())
 	}
 	s := newStore()
-	s.blanks, s.clock, s.judge = &blanks{Folder: folder}, opts.Clock, opts.Orders
-	s.diskSize, s.keepsCutRoom = diskBytes, keepsCutRoom
-	s.refuge = refuge.Over(s.blanks)
-	s.memory = &vfs.Lifter{Folder: s.refuge}
-	s.block, s.packs = block, pack.Over(s.memory)
-	s.folder = vfs.NewPool(s.packs, mostOpenFiles)
+	s.clock, s.judge, s.diskSize, s.block, s.own = opts.Clock, opts.Orders, diskBytes, block, ownlog.Over(folder)
+	s.folder = vfs.NewPool(s.own, mostOpenFiles)
 	s.found.folder, s.roundAt = s.folder, time.Now()
 	s.logger, s.maxBytes = cmp.Or(opts.Logger, slog.New(slog.DiscardHandler)), opts.MaxBytes
 	if s.clock == nil {
@@ -157,7 +146,6 @@ func OpenFolder(folder vfs.Folder, opts Options) (*Store, error) {
 	}
 	s.lists = opts.Lists && s.calls != nil
 	s.ledger, s.done = ledger.New(s.ledgerFailed), make(chan func(), mostChores)
-	s.loadRefuge()
 	if err := s.load(func(key ed25519.PublicKey) bool { return opts.KeepsKey != nil && opts.KeepsKey(s, key) }); err != nil {
 		return nil, errors.Join(diskError(err), s.release())
 	}
@@ -173,7 +161,6 @@ func (s *Store) Close() error {
 	if len(s.pending) > 0 || s.state != s.synced.state {
 		err = s.syncNow()
 	}
-	_ = s.refuge.Drain() // or else the next start does
 	s.closeSegment()
 	s.resting, s.mayBegin = [lanes]bool{}, true
 	s.settle() // what it cannot seal, the next start replays
@@ -184,9 +171,6 @@ func (s *Store) release() error {
 	s.plain.logs.Store(nil)
 	s.closeAppending()
 	for _, a := range s.spoilt {
-		if a.ahead {
-			_ = a.cutBack() // or else that room stays taken
-		}
 		letGo(&s.disk, &a.file)
 	}
 	for _, g := range s.segments {
@@ -206,7 +190,6 @@ func (s *Store) Maintain() {
 	s.round, s.seconds, s.roundAt = s.round+1, s.seconds+max(int(time.Since(s.roundAt)/time.Second), 1), time.Now()
 	s.resting, s.mayBegin = [lanes]bool{}, true
 	s.restless = s.restless || s.failures > 0
-	s.reviewRefuge()
 	s.reviewReads()
 	s.retryRenewing()
 	s.reviewRuns()

@@ -137,7 +137,7 @@ func TestNewerFoldersAndOtherProgramsAreRefusedUntouched(t *testing.T) {
 			t.Errorf("with that %s, Open returned %v after %d writes, want %v", name, err, folder.Steps, want)
 		}
 	}
-	for _, name := range []string{format.HeadName, format.SpareHeadName, format.SendersName, identity.Name, homeName, reserveName} {
+	for _, name := range []string{format.HeadName, format.SpareHeadName, format.SendersName, identity.Name, homeName} {
 		refused(memfs.New(), name, []byte("Monday: the river is rising."), ErrDamaged)
 	}
 	used := goOn(t, flooded(), 0, someMessages(20))

@@ -14,6 +14,9 @@ import (
 	"floodlight.example/floodlight/internal/store/vfs"
 )
 
+// copyRounds is how long a file of own messages stays for a copy that is under way.
+const copyRounds = 60
+
 // adoptBytes of a file, at most, are read at one go.
 const adoptBytes = 256 << 10
 
@@ -24,9 +27,8 @@ type adopter struct {
 	replayer *replayer
 	mender   *mender
 
-	mixed    bool             // the folder has mixedName
-	restored bool             // likewise, the sign of a restore
-	stranded []segment.Stored // see findStranded
+	mixed    bool // the folder has mixedName
+	restored bool // likewise, the sign of a restore
 }
 
 // stray is a file that may have messages which history lacks. They are appended again: the node's own whatever

@@ -2,10 +2,7 @@ package store
 
 import (
 	"cmp"
-	"crypto/rand"
 	"errors"
-	"io"
-	quick "math/rand/v2"
 	"slices"
 
 	"floodlight.example/floodlight/internal/mesh/retention"
@@ -21,16 +18,12 @@ type sweeper struct {
 	*worker
 	mender *mender
 	sealer *sealer
-	packer *packer
 
 	spentNoted bool // by its file
 	surveyedIn int  // the round
 }
 
 func (s *sweeper) beginSweep() {
-	if s.lifts && s.busy[sweeping] == 0 { // its end has the sign removed
-		s.litter = slices.DeleteFunc(s.litter, func(l litter) bool { return l.name == mixedName })
-	}
 	if len(s.litter) == 0 || !s.idle(sweeping) {
 		return
 	}
@@ -75,9 +68,6 @@ func (s *sweeper) beginSweep() {
 		}
 		// One with a damaged inode can never go, and would hold up merges for good. The next start tries again.
 		left = slices.DeleteFunc(left, func(l litter) bool { return l.tries > deadRounds })
-		if len(left) < len(all) {
-			s.packer.freedInodes()
-		}
 		s.litter, s.spentNoted = append(left, s.litter[len(all):]...), noted
 		s.mender.retryMending()
 	})
@@ -107,47 +97,22 @@ func noteSpent(folder vfs.Folder, going []litter) error {
 
 // beginReserve fills the reserve, once the disk has room to spare, or lends some of it.
 func (s *sweeper) beginReserve() {
-	parked, waiting := s.refuge.State()
-	if waiting { // all of it may be needed
-		return
-	}
-	had, wanted := s.reserve, max(s.wantedReserve(), min(s.reserve, parked))
+	had, wanted := s.reserve, s.wantedReserve()
 	lends := s.failing[sealing] && s.sealer.loan > 0 && had-s.sealer.loan >= wanted/2
 	if lends {
 		wanted, s.sealer.loan = had-s.sealer.loan, 0
 	}
 	roomy := s.takenBytes()+wanted-had <= s.ceiling(retention.OwnStatus) && s.failures == 0
-	if !lends && wanted <= had+had/8 && had <= 2*wanted || had < wanted && (!roomy || s.failing[sealing]) || !s.idle(reserving) {
+	if !lends && s.logs.Settled && wanted <= had+had/8 && had <= 2*wanted || had < wanted && (!roomy || s.failing[sealing]) || !s.idle(reserving) {
 		return
 	}
-	folder := s.folder
-	s.aside(reserving, func() error {
-		file, err := folder.Open(reserveName)
-		if err != nil {
-			return err
-		}
-		if err = fill(file, wanted); err == nil || vfs.IsFull(err) {
-			err = errors.Join(err, file.Sync())
-		}
-		had, _ = file.Size()
-		return errors.Join(err, file.Close())
-	}, func(error) {
-		if s.reserve = had; lends { // before another write takes that room
+	own := s.own
+	s.aside(reserving, func() error { return own.Provide(wanted) }, func(error) {
+		s.resting[reserving] = s.resting[reserving] || !own.State().Settled
+		if lends { // before another write takes that room
 			s.retrySeals()
 		}
 	})
-}
-
-// fill gives a file a size, with bytes that no file system can compress.
-func fill(file vfs.File, size int64) error {
-	had, err := file.Size()
-	if err != nil || had >= size {
-		return errors.Join(err, file.Truncate(size))
-	}
-	var seed [32]byte
-	_, _ = rand.Read(seed[:]) // it never fails
-	_, err = io.CopyN(io.NewOffsetWriter(file, had), quick.NewChaCha8(seed), size-had)
-	return err
 }
 
 // beginSurvey looks for a snapshot after a deletion, and for its end.

@@ -30,16 +30,14 @@ type syncer struct {
 	mender   *mender
 	adopter  *adopter
 	finder   *finder
-	lifter   *lifter
-	packer   *packer
 	shedder  *shedder
-	parker   *parker
 
-	emptied      []format.Record // the last group's, for the next
-	undone       bool            // a failed sync may have written the next numbers; see startAgain
-	deleted      bool            // a file of the last sync
-	rollBacks    int
-	keepsCutRoom bool // so a cut of the reserve that frees nothing shows no rival
+	emptied    []format.Record // the last group's, for the next
+	undone     bool            // a failed sync may have written the next numbers; see startAgain
+	deleted    bool            // a file of the last sync
+	rollBacks  int
+	crowded    bool // the owner's last write found no room, so the next goes in the log of own messages
+	headInside bool // and only that has the latest head
 
 	hiding               *hiding // nil unless the folder is a real one
 	lookingAtPath        *task[bool]
@@ -57,21 +55,28 @@ func (s *syncer) BeginSync() func() error {
 }
 
 func (s *syncer) beginSync() func() error {
-	if s.undone && s.next > s.synced.next || s.logIsDead() {
+	ownSOS, marks, others := s.unsynced()
+	enters := s.crowded && (ownSOS || marks) && !others
+	if s.undone && s.next > s.synced.next || s.logIsDead() || enters && !s.inside || s.inside && others {
 		s.startAgain()
 	}
-	g := &group{foundFiles: &s.found, records: s.pending, spoilt: s.spoilt, reserve: s.reserve, after: s.homeWritten}
-	g.refuge, g.clears = s.refuge, s.parker.mayClearRefuge()
+	if s.inside = s.inside || enters; s.inside {
+		s.own.Admit(format.Name{Shelf: format.Log, Start: s.start(), Segment: s.open().Segment})
+	}
+	g := &group{foundFiles: &s.found, records: s.pending, spoilt: s.spoilt, after: s.homeWritten}
+	if s.inside {
+		g.inside = s.own
+	}
 	s.group, s.pending, s.emptied, s.restless = g, s.emptied, nil, false
 	s.ledger.Begin()
 	s.passedInSync, s.passedSince = s.passedSince, nil
-	if len(g.records) == 0 && s.state == s.synced.state && s.failures == 0 && s.packer.packsSaid == s.head.Packed {
+	if len(g.records) == 0 && s.state == s.synced.state && s.failures == 0 {
 		g.moment = s.synced
-		return func() error { _ = g.refuge.Drain(); g.clearRefuge(); return nil } // the next round tries again
+		return func() error { return nil }
 	}
 	s.state.Written, g.cuts = s.state.Written+sealBytes, len(s.head.Cuts)
 	g.moment = moment{s.state, s.next, s.ownBytes, s.replyBytes}
-	if g.packed = s.head.Packed; s.headDue || s.cutsUnsaid || s.named != s.start() || g.packed && !s.packer.packsSaid {
+	if s.headDue || s.cutsUnsaid || s.named != s.start() || s.headInside && !s.inside {
 		g.head = new(s.head)
 	}
 	for i, shelf := range [...]format.Shelf{format.Log, format.Own} {
@@ -79,12 +84,8 @@ func (s *syncer) beginSync() func() error {
 			s.appending[i] = &appender{name: format.Name{Shelf: shelf, Start: s.start(), Segment: s.open().Segment}}
 		}
 	}
-	ownSOS, marks, others := s.unsynced()
 	g.log, g.own, g.marks, g.ownSOS = s.appending[0], s.appending[1], marks, ownSOS
-	g.begins = ownSOS || s.canWait()
-	if g.mayUseReserve = (ownSOS || g.marks) && !others; ownSOS { // so that what is saved can be handed over
-		g.keptReserve = s.wantedReserve() / 4
-	} else {
+	if g.mayUseReserve = (ownSOS || g.marks) && !others; !ownSOS {
 		g.asks = s.roomToAskFor()
 	}
 	insists := g.mayUseReserve && (ownSOS || !s.headDue)
@@ -111,10 +112,11 @@ func (s *syncer) unsynced() (ownSOS, marks, others bool) {
 
 func (s *syncer) endSync(err error) {
 	g := s.group
-	s.parker.endParking(g)
+	s.countOwnLogs()
 	s.deleted = errors.Is(err, vfs.ErrDeleted)
-	if s.group, s.syncsFull = nil, errors.Is(diskError(err), inbox.ErrDiskFull); g.usedReserve {
-		if s.reserve = g.reserve; g.grabbed || g.parked && !s.keepsCutRoom {
+	s.group, s.syncsFull = nil, errors.Is(diskError(err), inbox.ErrDiskFull)
+	if s.crowded = s.crowded && (err != nil || s.inside) && s.said.bytes < 4*s.wantedReserve(); s.inside && err == nil {
+		if s.corneredTo == 0 {
 			s.corneredTo = s.seconds + crowdedRounds
 		}
 		s.ranOut(nil)
@@ -124,12 +126,10 @@ func (s *syncer) endSync(err error) {
 	}
 	if g.head == nil { // so it is on the disk
 		s.closeSpoilt(err == nil)
-		if err != nil && s.headDue && s.choresMakeRoom() {
-			s.headDue, s.mayBegin = false, true
-		}
+		s.headInside = s.inside
 	}
 	if err != nil {
-		s.undone = s.undone || g.head == nil && !g.undrained && g.next > s.synced.next
+		s.undone = s.undone || g.head == nil && g.next > s.synced.next
 		if s.rollBack(err); vfs.IsFull(err) {
 			s.starved = s.starved || g.sheds && !isTooLarge(err)
 			s.ranOut(err)
@@ -137,8 +137,7 @@ func (s *syncer) endSync(err error) {
 		return
 	}
 	s.ledger.Commit()
-	s.mayBegin, s.cutsUnsaid = s.mayBegin || g.packed != s.packer.packsSaid, s.cutsUnsaid && g.cuts != len(s.head.Cuts)
-	s.named, s.packer.packsSaid, s.blanks.tries = s.start(), g.packed, 0
+	s.named, s.cutsUnsaid = s.start(), s.cutsUnsaid && g.cuts != len(s.head.Cuts)
 	s.mayBegin = s.mayBegin || s.headDue // for which chores have waited
 	if s.headDue {
 		defer s.mender.retryRenewing()
@@ -170,18 +169,12 @@ func (s *syncer) commitAppenders(g *group) {
 			if p == nil {
 				p = open.add(segment.File{Name: a.name})
 			}
-			if g.parked { // the file that is open for reading lacks that
-				letGo(&s.disk, &p.file)
-			}
 			if p.Bytes = a.bytes - int64(len(a.loose)); p.Shelf == format.Log {
 				open.LogBytes = p.Bytes
 			}
 		}
 	}
 }
-
-// choresMakeRoom reports whether those that wait for the head would free inodes, or let more logs go.
-func (s *syncer) choresMakeRoom() bool { return s.blanks.short() || s.lifts }
 
 // offerAnotherTry makes a Shortage of a setback, if room may yet be found, or new files made.
 func (s *syncer) offerAnotherTry(g *group, full *setback) {
@@ -190,11 +183,10 @@ func (s *syncer) offerAnotherTry(g *group, full *setback) {
 		return
 	}
 	g.sheds = g.sheds || s.unpin(g.shared) && s.shedder.maySpare()
-	g.sheds = g.sheds || g.ownSOS && errors.Is(full, errNoInode) && s.packer.retryFreeing()
-	if s.lifter.liftFor = 0; g.ownSOS && g.mayUseReserve && !errors.Is(full, errNoInode) {
-		s.lifter.liftFor = s.unsyncedBytes
+	if g.mayUseReserve && !s.inside && !isTooLarge(full) && (g.ownSOS || s.canWait()) {
+		full.error, g.sheds, s.crowded = errors.Join(Shortage{}, full.error), false, true
+		return
 	}
-	g.sheds = g.sheds || s.lifter.liftable() != nil
 	// The owner's writes are worth another try once others' have been refused, or some file has gone.
 	// So is an SOS that came during the sync, which has had none yet.
 	if ownSOS, marks, _ := s.unsynced(); g.sheds || ownSOS && !g.ownSOS || (ownSOS || marks) && !g.mayUseReserve {

@@ -18,7 +18,6 @@ type tidier struct {
 	finder   *finder
 	regainer *regainer
 	sealer   *sealer
-	packer   *packer
 	shedder  *shedder
 	sweeper  *sweeper
 	merger   *merger
@@ -41,13 +40,11 @@ func (s *tidier) begin() {
 	if !s.headDue {
 		s.sealer.beginSeals()
 		s.merger.beginFold()
-		s.packer.beginPacking()
 		s.regainer.beginRegaining()
 	}
 	if s.closing {
 		return
 	}
-	s.packer.beginBlanks()
 	s.mender.beginAudits()
 	s.sweeper.beginSurvey()
 	s.finder.beginRelisting()
@@ -132,7 +129,6 @@ func (s *tidier) await(bytes int64) bool {
 
 // roomComing reports whether anything that is under way may yet free some of the room that is awaited.
 func (s *tidier) roomComing() bool {
-	return s.busy[sweeping]+s.busy[sealing] > 0 || s.sealer.shedWaits || s.freeingInodes() || s.blanks.short() && s.busy[blanking] > 0 ||
-		s.busy[gathering] > 0 && s.packed.Leftovers > 0 ||
+	return s.busy[sweeping]+s.busy[sealing] > 0 || s.sealer.shedWaits ||
 		s.takenBytes() > s.awaited && (s.group != nil || len(s.pending) > 0)
 }

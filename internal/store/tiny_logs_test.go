@@ -46,7 +46,8 @@ func withTinyLogs(t *testing.T, apart bool) (*phone, *memfs.Folder, []*message.M
 	}
 	folder = folder.Killed()
 	folder.Block, folder.Fault = 4096, nil
-	for _, name := range slices.Concat(filesOn(folder, format.SOS), filesOn(folder, format.Late), filesOn(folder, format.Sent), []string{reserveName}) {
+	setReserve(folder, 0)
+	for _, name := range slices.Concat(filesOn(folder, format.SOS), filesOn(folder, format.Late), filesOn(folder, format.Sent)) {
 		folder.Delete(name) // as earlier SOS would have had it
 	}
 	folder.Resize(folder.Used())

@@ -45,7 +45,7 @@ func TestKeptSinceAllowsForWhatARestoreHadNoRoomFor(t *testing.T) {
 
 func TestKeptSinceAllowsForAForeignFileThatHasGoneForAnSOS(t *testing.T) {
 	backup, later := goOn(t, flooded(), 0, nil), course(1, 8)[1:]
-	backup.Put(reserveName, nil)
+	setReserve(backup, 0)
 	folder := goOn(t, backup, 0, later).Unpack(backup)
 	folder.Fault = noRoomToWrite
 	s := mustOpen(t, folder)

@@ -18,7 +18,7 @@ func withUnsealedLog(t *testing.T, others []*message.Message) (*phone, *memfs.Fo
 	p := newPhone(t, mustOpen(t, folder))
 	p.endure(others, 7)
 	folder = folder.Killed()
-	folder.Delete(reserveName) // as earlier SOS would have spent it
+	setReserve(folder, 0) // as earlier SOS would have spent it
 	folder.Resize(folder.Used())
 	return p, folder
 }
@@ -49,7 +49,8 @@ func TestOpenLogMakesWayForAnSOSOnceTheReserveIsSpent(t *testing.T) {
 		folder := flooded()
 		p := newPhone(t, mustOpen(t, folder))
 		p.endure(othersOf(course(1, 60)), 7)
-		folder.Put(reserveName, nil)
+		must(t, p.store.own.Provide(0))
+		p.store.countOwnLogs()
 		p.store.reserve = 0
 		folder.Resize(folder.Used())
 		p.savesAll(ownSOS(0, 3))

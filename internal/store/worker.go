@@ -16,8 +16,7 @@ type worker struct {
 	fileless map[uint64]*stock // segments of earlier starts, and those that a full disk has cost
 	firstOwn uint64            // the first segment of this run
 
-	lifts          bool // some logs are being moved into memory, or have yet to be sealed from there
-	askFrom, pause int  // in seconds; see pauseSeconds
+	askFrom, pause int // in seconds; see pauseSeconds
 	pinchNoted     atomic.Bool
 }
 

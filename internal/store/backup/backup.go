@@ -23,7 +23,7 @@ import (
 
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/identity"
-	"floodlight.example/floodlight/internal/store/pack"
+	"floodlight.example/floodlight/internal/store/ownlog"
 	"floodlight.example/floodlight/internal/store/released"
 	"floodlight.example/floodlight/internal/store/upgrade"
 	"floodlight.example/floodlight/internal/store/vfs"
@@ -63,9 +63,6 @@ func Write(ctx context.Context, w io.Writer, dir string) (Summary, error) {
 	files, err := snapshot(dir)
 	defer closeAll(files)
 	if err != nil {
-		return Summary{}, err
-	}
-	if files, err = withPatches(dir, files); err != nil {
 		return Summary{}, err
 	}
 	archive, made := zip.NewWriter(w), Summary{Made: time.Now().Truncate(time.Second)}
@@ -128,9 +125,6 @@ type source struct {
 	info fs.FileInfo
 	file *os.File // which keeps its bytes if the node deletes it; nil if it is opened only in its turn
 
-	patches format.Patches    // that the reserve has for it
-	parked  *io.SectionReader // all of it, if only the reserve has any
-
 	unread bool // some of it could not be read
 	lost   bool // it cannot even be opened, so it has no info
 }
@@ -157,7 +151,7 @@ func closeAll(files []*source) {
 }
 
 func (f *source) addTo(ctx context.Context, archive *zip.Writer, dir string) (bytes int64, err error) {
-	if f.file == nil && f.parked == nil {
+	if f.file == nil {
 		if f.file, err = os.Open(filepath.Join(dir, f.name)); err != nil {
 			return 0, err
 		}
@@ -169,7 +163,7 @@ func (f *source) addTo(ctx context.Context, archive *zip.Writer, dir string) (by
 	}
 	w, err := archive.CreateHeader(header)
 	if err == nil {
-		bytes, err = copyAll(ctx, w, f.contents())
+		bytes, err = copyAll(ctx, w, io.NewSectionReader(salvaged{f.file, &f.unread}, 0, f.info.Size()))
 	}
 	return bytes, err
 }
@@ -190,7 +184,7 @@ func copyAll(ctx context.Context, w io.Writer, r io.Reader) (bytes int64, _ erro
 // belongs reports whether a file or folder is worth a copy.
 func belongs(name string) bool {
 	top, _, _ := strings.Cut(name, "/")
-	return !slices.Contains([]string{"lock", format.ReserveName, format.RestoredName, "cache", "lost+found"}, top) &&
+	return !slices.Contains([]string{"lock", format.RestoredName, "cache", "lost+found"}, top) &&
 		!strings.HasSuffix(top, vfs.DraftSuffix) && !strings.HasSuffix(name, vfs.DraftSuffix) &&
 		!strings.HasPrefix(top, ".") && !released.IsDerived(name)
 }
@@ -259,7 +253,7 @@ func hold(dir string, files []*source) error {
 	}
 	defer root.Close()
 	for i, f := range files {
-		if f.lost || isOwn(f.name) && f.info.Size() > pack.MostMemberBytes || path.Base(f.name) == "lock" {
+		if f.lost || path.Base(f.name) == "lock" {
 			continue
 		}
 		// On Windows, only a file that is opened this way can still be deleted.
@@ -279,18 +273,12 @@ func hold(dir string, files []*source) error {
 	return nil
 }
 
-// isOwn reports whether a file has the node's own messages, and so is deleted only if it is put into a pack.
-func isOwn(file string) bool {
-	name, ok := format.ParseName(file)
-	return ok && name.Shelf == format.Own
-}
-
 // HasData reports whether a folder has any file of a node's, however much else it has lost.
 func HasData(dir string) bool {
 	entries, _ := os.ReadDir(dir)
 	return slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
 		_, isRecords := format.ParseName(entry.Name())
-		return isRecords || pack.IsName(entry.Name()) || entry.Name() == format.SpareHeadName || entry.Name() == identity.Name
+		return isRecords || ownlog.IsName(entry.Name()) || entry.Name() == format.SpareHeadName || entry.Name() == identity.Name
 	})
 }
 

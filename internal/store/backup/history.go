@@ -17,7 +17,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/ledger"
-	"floodlight.example/floodlight/internal/store/pack"
+	"floodlight.example/floodlight/internal/store/ownlog"
 	"floodlight.example/floodlight/internal/store/released"
 	"floodlight.example/floodlight/internal/store/segment"
 )
@@ -45,11 +45,11 @@ func (r *restore) planHistory(ctx context.Context) {
 	for _, f := range r.files.File {
 		s := extracting(ctx, f)
 		switch name, isRecords := format.ParseName(f.Name); {
-		case pack.IsName(f.Name) && r.beginsWith(ctx, f, false):
+		case ownlog.IsName(f.Name) && r.beginsWith(ctx, f, false):
 			continue
-		case pack.IsName(f.Name) && exists(r.path(f.Name)): // either may be the damaged one, and a start takes the best of both
-			s.name = pack.NewName()
-		case pack.IsName(f.Name):
+		case ownlog.IsName(f.Name) && exists(r.path(f.Name)) && ownlog.Worth(f.Name, r.ours(f.Name)) >= ownlog.Worth(f.Name, r.small(f.Name)):
+			continue
+		case ownlog.IsName(f.Name):
 		case isRecords && r.bad[f.Name] != nil && name.Shelf <= format.Piece:
 			s = renaming(ctx, f, name)
 		case isRecords && r.bad[f.Name] != nil: // a start makes it again
@@ -196,8 +196,6 @@ func (r *restore) ledToBy(head *format.Head) bool {
 }
 
 func (r *restore) writeHead(head format.Head) {
-	head.Packed = slices.ContainsFunc(slices.Collect(maps.Keys(r.sizes)), pack.IsName) ||
-		slices.ContainsFunc(r.files.File, func(f *zip.File) bool { return pack.IsName(f.Name) })
 	for _, name := range []string{format.SpareHeadName, format.HeadName} {
 		r.take(heading, writing(name, head.Bytes()))
 	}

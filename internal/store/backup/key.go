@@ -11,7 +11,7 @@ import (
 
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/identity"
-	"floodlight.example/floodlight/internal/store/pack"
+	"floodlight.example/floodlight/internal/store/ownlog"
 	"floodlight.example/floodlight/internal/store/released"
 	"floodlight.example/floodlight/internal/store/segment"
 )
@@ -121,7 +121,7 @@ func (r *restore) retire(key []byte, prefix string, sent bool) {
 func (r *restore) hasSent() bool {
 	reader := segment.Reader{Folder: r.folder}
 	for file, size := range r.sizes {
-		if size > 0 && released.IsData(file) || pack.IsName(file) {
+		if size > 0 && released.IsData(file) || ownlog.IsName(file) && len(ownlog.Files(file, r.ours(file))) > 0 {
 			return true
 		}
 		if name, ok := format.ParseName(file); ok && slices.Contains([]format.Shelf{format.Own, format.Spare}, name.Shelf) {
@@ -132,5 +132,5 @@ func (r *restore) hasSent() bool {
 			}
 		}
 	}
-	return reader.Err != nil || len(reader.Holes) > 0 || r.hasParkedOwn()
+	return reader.Err != nil || len(reader.Holes) > 0
 }

@@ -1,13 +1,12 @@
 package backup
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/store/format"
-	"floodlight.example/floodlight/internal/store/pack"
+	"floodlight.example/floodlight/internal/store/ownlog"
 	"floodlight.example/floodlight/internal/store/segment"
 )
 
@@ -44,12 +43,9 @@ func (a *Archive) visitOwn(visit func(message.ID)) {
 	for _, f := range a.files.File {
 		if name, ok := format.ParseName(f.Name); ok && (name.Shelf == format.Own || name.Shelf == format.Spare) {
 			scan(name, a.small(f.Name))
-		} else if pack.IsName(f.Name) {
-			data := a.small(f.Name)
-			size := int64(len(data))
-			members, _ := pack.Members(bytes.NewReader(data), size) // a damaged one has none
-			for _, m := range members {
-				scan(m.Name, data[min(m.Offset, size):min(m.Offset+m.Bytes, size)])
+		} else if ownlog.IsName(f.Name) {
+			for name, data := range ownlog.Files(f.Name, a.small(f.Name)) {
+				scan(name, data)
 			}
 		}
 	}

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"floodlight.example/floodlight/internal/store/format"
-	"floodlight.example/floodlight/internal/store/pack"
+	"floodlight.example/floodlight/internal/store/ownlog"
 	"floodlight.example/floodlight/internal/store/released"
 )
 
@@ -38,7 +38,7 @@ type Revoker func(name string, backedUp, later []byte) (kept []byte, revoked []s
 
 func isSetting(name string) bool {
 	_, isRecords := format.ParseName(name)
-	return !isRecords && !pack.IsName(name) && !isHead(name) && !goesWithKey(name) && !released.IsData(name)
+	return !isRecords && !ownlog.IsName(name) && !isHead(name) && !goesWithKey(name) && !released.IsData(name)
 }
 
 // planSettings makes the settings the backup's, absent ones too.

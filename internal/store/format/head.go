@@ -17,15 +17,8 @@ import (
 // Version is the version of the folder's format.
 const Version = 3
 
-// PackedVersion is that of a head whose folder has packs. Earlier releases would not see the messages in those.
-const PackedVersion = 4
-
-// fenceStep is added to the version of the head's spare while the reserve has the only copy of some writes. Earlier
-// releases would not see those, and could cut them off.
-const fenceStep = 2
-
-// NewestVersion is the highest that this program reads.
-const NewestVersion = PackedVersion + fenceStep
+// NewestVersion is that of a head whose folder has logs of own messages, and the highest that this program reads.
+const NewestVersion = 7
 
 // Reasons why a folder cannot be opened.
 var (
@@ -77,22 +70,6 @@ func ParseSmall(b []byte, magic string) (value []byte, version uint32, err error
 	return b[valueAt : len(b)-4], version, nil
 }
 
-// Fenced returns a copy of a head with the version that keeps earlier releases out, or with its usual one. Any other
-// bytes stay as they are. Only the first FenceBytes differ, since a check that follows a check does not depend on those.
-func Fenced(head []byte, fenced bool) []byte {
-	value, version, err := ParseSmall(head, HeadMagic)
-	switch {
-	case err != nil || version < Version || fenced == (version > PackedVersion):
-		return head
-	case fenced:
-		return Small(HeadMagic, version+fenceStep, value)
-	}
-	return Small(HeadMagic, version-fenceStep, value)
-}
-
-// FenceBytes begin a small file, and have its version.
-const FenceBytes = valueAt
-
 // ReadSmall is ParseSmall for a file.
 func ReadSmall(folder vfs.Folder, name, magic string) (value []byte, version uint32, err error) {
 	const mostBytes = 4 << 20
@@ -134,8 +111,6 @@ type Head struct {
 	// Cuts is the logs that a start has found cut short, as by an earlier copy that was put back.
 	Cuts     []Cut
 	Upgraded Upgraded
-	// Packed is written as the version.
-	Packed bool
 }
 
 // Upgraded is all that an upgrade's files of keys had beside what the messages give. It is zero if they had more.
@@ -212,10 +187,7 @@ func (h Head) Rank(n Name) int {
 
 // Bytes is the contents of either copy.
 func (h Head) Bytes() []byte {
-	if h.Packed {
-		return Small(HeadMagic, PackedVersion, Encode(h))
-	}
-	return Small(HeadMagic, Version, Encode(h))
+	return Small(HeadMagic, NewestVersion, Encode(h))
 }
 
 // Write durably replaces both copies, or one if the other has a bad inode. The one that makes earlier releases refuse the folder is first.

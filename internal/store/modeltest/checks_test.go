@@ -408,13 +408,13 @@ func (l *life) checkLimit() {
 // checkRefusal takes an own SOS that a disk which works has not saved.
 func (l *life) checkRefusal(err error) {
 	const slack = 24 << 10 // for the small files, an open segment and its copies
-	kept := max(l.ownBytes(), l.disk.bytesOf("own.")+l.disk.bytesOf("pack.")) + l.disk.bytesOf("keys.") + l.disk.bytesOf("reserve")
+	kept := max(l.ownBytes(), l.disk.bytesOf("own.")+l.disk.bytesOf("mine.")) + l.disk.bytesOf("keys.")
 	stays := kept + l.disk.bytesOf("aside.")
 	if l.pinned {
 		stays = l.disk.Used()
 	}
 	const marksReserve = 256 << 10
-	full := (l.disk.Greedy || stays+slack > l.disk.Capacity) && l.disk.bytesOf("reserve") <= marksReserve
+	full := (l.disk.Greedy || stays+slack > l.disk.Capacity) && l.disk.bytesOf("mine.")-3*l.ownBytes() <= marksReserve
 	// A folder that a restore has left with no blank file, or that has turned them all into files which must stay, can make none.
 	noInodes := l.disk.Inodes != 0 && (l.pinned || l.disk.Inodes < l.disk.stayingFiles()+4)
 	forced := full || noInodes || l.limit > 0 && kept+slack > l.limit/8*7

@@ -209,4 +209,4 @@ func (d *disk) readable(wanted func(name string) bool) []byte {
 }
 
 // recordHeadBytes is more than a record has before its message. Damage there costs the message too.
-const recordHeadBytes = 32
+const recordHeadBytes = 32 + 24

@@ -14,7 +14,7 @@ import (
 
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/store/format"
-	"floodlight.example/floodlight/internal/store/pack"
+	"floodlight.example/floodlight/internal/store/ownlog"
 	"floodlight.example/floodlight/internal/store/vfs"
 	"floodlight.example/floodlight/internal/store/vfs/memfs"
 )
@@ -160,7 +160,6 @@ func (l *life) makeRoom() {
 	}
 	l.disk.set(func() { l.disk.Inodes = 0 })
 	l.disk.set(func() { l.disk.Capacity, l.disk.Quota, l.disk.Greedy, l.pinned = roomyDisk, false, false, false })
-	l.partFromReserve()
 	l.disk.DropSnapshots()
 	l.disk.set(func() { l.disk.Peak = 0 }) // which counted them
 }
@@ -169,7 +168,7 @@ func (l *life) setClock() {
 	l.skew, l.wrongClocks = pick[time.Duration](l, -2e5, -1, 0, 1, 2e5)*time.Hour, true
 }
 
-func hasOwn(name string) bool { return strings.HasPrefix(name, "own.") || pack.IsName(name) }
+func hasOwn(name string) bool { return strings.HasPrefix(name, "own.") || ownlog.IsName(name) }
 
 // damage spoils part of one file, or makes a sector of it unreadable for good.
 func (l *life) damage(dead bool) {
@@ -220,12 +219,12 @@ func (l *life) spare(file string, sound []byte, at int) {
 		left = left[:max(at, sealed)]
 	}
 	var records [][]byte // since a message goes with its record's head, which is longer in an upgraded file
-	members := []pack.Member{{Name: name, Bytes: int64(len(left))}}
-	if pack.IsName(file) {
-		members, _ = pack.Members(bytes.NewReader(left), int64(len(left)))
+	members := map[format.Name][]byte{name: left}
+	if ownlog.IsName(file) {
+		members = ownlog.Files(file, left)
 	}
-	for _, m := range members {
-		for r := range m.Scan(func(b []byte, from int64) int { return copy(b, left[m.Offset+from:]) }, 0, m.Bytes) {
+	for member, data := range members {
+		for r := range member.Scan(func(b []byte, from int64) int { return copy(b, data[from:]) }, 0, int64(len(data))) {
 			records = append(records, slices.Clone(r.Payload))
 		}
 	}
@@ -340,19 +339,6 @@ func (l *life) snapshot() {
 			l.copying.links[file], _ = l.disk.Read(file)
 		}
 	})
-}
-
-// partFromReserve keeps a snapshot's reserve as it is, before the disk stops saying that the two share it.
-func (l *life) partFromReserve() {
-	if l.copying == nil || l.copying.links[format.ReserveName] == nil {
-		return
-	}
-	kept := memfs.New()
-	l.disk.watch(func() {
-		data, _ := io.ReadAll(io.NewSectionReader(l.copying.links[format.ReserveName], 0, roomyDisk))
-		kept.Put(format.ReserveName, data)
-	})
-	l.copying.links[format.ReserveName], _ = kept.Read(format.ReserveName)
 }
 
 func (l *life) restore(over bool) {

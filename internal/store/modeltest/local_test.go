@@ -10,7 +10,7 @@ import (
 
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/store/format"
-	"floodlight.example/floodlight/internal/store/pack"
+	"floodlight.example/floodlight/internal/store/ownlog"
 	"floodlight.example/floodlight/internal/store/vfs/memfs"
 )
 
@@ -39,7 +39,7 @@ func (l *life) overlookFiles() {
 	l.stop()
 	saved, away := slices.Clone(l.saved), map[string][]byte{}
 	for _, text := range l.disk.Names() {
-		if name, ok := format.ParseName(text); (ok && name.Shelf <= format.Piece || pack.IsName(text)) && l.oneIn(3) {
+		if name, ok := format.ParseName(text); (ok && name.Shelf <= format.Piece || ownlog.IsName(text)) && l.oneIn(3) {
 			away[text] = l.disk.Bytes(text)
 			l.disk.Delete(text)
 		}
@@ -113,7 +113,7 @@ func (l *life) sendScattered() {
 			l.hearLive()
 		}
 	}
-	if slices.ContainsFunc(l.disk.Names(), pack.IsName) {
+	if slices.ContainsFunc(l.disk.Names(), ownlog.IsName) {
 		l.counts["pack"]++
 	}
 }
@@ -130,7 +130,7 @@ func (l *life) checkBlocks() {
 		if !strings.HasPrefix(name, "aside.") {
 			blocks += (size + sectorBytes - 1) / sectorBytes
 		}
-		if _, isRecords := format.ParseName(name); !isRecords && !pack.IsName(name) && size > 0 {
+		if _, isRecords := format.ParseName(name); !isRecords && !ownlog.IsName(name) && size > 0 {
 			fixed++
 		} else if strings.HasPrefix(name, "own.") && size < 2*sectorBytes {
 			unpacked++
