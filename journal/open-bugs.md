@@ -143,7 +143,7 @@ These miss an aim for speed, and break no promise.
 | [`bluetooth` saves a quarter of its status](design/plentiful-air.md#bluetooth-saves-less), where `1340687` saved two fifths | `TestKnownBugFullBluetoothSavesLessStatusThanFits` | Letting it pull won that back, and broke reach in `surge`. Bound the slowest pull first. |
 | [`phone-return`](design/return.md#both-limits-at-once) heals in over 45 s on about two seeds in five | `TestKnownBugReturnOnPhoneBluetoothHealsSlowly` | Relays are full. Smaller messages, or a second tree. |
 | [`phone-village`](design/slow-breaks.md#the-tail-of-phone-village) misses its 8 s on about one seed in five | `TestKnownBugVillageOnPhoneBluetoothHasALongTail` | More links gained nothing. It is mostly dials that fail. |
-| [`phone-town`](design/thin-places.md#what-is-left) misses 20 s on about one seed in eight, and refuses a few status on as many | `TestKnownBugTownOnPhoneBluetoothIsLate` | Lend an origin a few status while the mesh is calm. |
+| [`phone-town`](design/thin-places.md#what-is-left) refuses a few status on about one seed in three. It rarely misses 20 s: on none of the preset's seeds 2 to 18, but one other draw took 37 s and broke reach, with a late build of one admission | `TestKnownBugTownOnPhoneBluetoothRefusesStatusOrIsLate`, which stops at the first refusal | Lend an origin a few status while the mesh is calm. |
 | In [a village of 72 hours](design/matters.md#long-runs) whose phones' own messages take half of their 10 MB, a message costs 66% more on the third day than on the second | no test; `bench/days -village -seed 71` | Not traced. At 16 MB it was 8%. |
 | While a desk takes in 10 million messages, [its slowest triage](design/long-history.md#why-a-triage-waits) takes 1.8 to 4.4 s for an aim of 1, and a live SOS 2.3 to 2.9 s for 2. The whole takes 340 s, for 275 | no test; `bench/desk catchup` | Shorter turns of the index, and one unpacking of each message. |
 | An export of 200,000 calls takes about 1.5 times as long as `b099ad5`'s. That is an estimate, from two separate timings | no test | [Its profile is flat](design/index-of-calls.md#two-slow-readers). |

@@ -108,15 +108,15 @@ func TestSOSThatFillPhoneBluetoothAreOnTime(t *testing.T) {
 	}
 }
 
-// Boats that drift off the valley's end catch up slowly, and status waits for them.
-func TestKnownBugTownOnPhoneBluetoothIsLate(t *testing.T) {
+// Boats that drift off the valley's end catch up slowly, and status is held back for them.
+func TestKnownBugTownOnPhoneBluetoothRefusesStatusOrIsLate(t *testing.T) {
 	if t.Parallel(); testing.Short() {
 		t.Skip("it takes two million hand-overs")
 	}
 	knownbug.Shows(t, draws.FirstMiss(t, 100, func(t *testing.T, draw int64) error {
 		report := runToTheEnd(t, preset(t, "phone-town", 2+draw, 0))
-		if report.Kept && report.SpreadP99S > 20 {
-			return fmt.Errorf("its p99 is %.1f s", report.SpreadP99S)
+		if report.Kept && (report.SpreadP99S > 20 || report.Refused > 0) {
+			return fmt.Errorf("its p99 is %.1f s, and it refuses %d", report.SpreadP99S, report.Refused)
 		}
 		return report.Err()
 	}))
