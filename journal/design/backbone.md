@@ -319,3 +319,26 @@ So the best choice could save about a seventh of 423 hops, or 1.5 s. It needs a 
 3. **Watch a parent from the first announcement.** A link that died while the mesh was idle has promised no waves, and its phones are 3.5 s late with the first messages. That is the p99 of a quiet quarter.
 4. **Find shared air sooner.** On 4 km of road with one town of 400, nobody took the air for shared until the boats came, and the busiest air was then 64% full of small frames on long links.
 5. **Strangers have two new lies,** which no test tells: the beacon's flag, which needs a quarter of a scan, and an age that puts an old message past its yielding.
+
+## At full size, with one admission
+
+These are `21e5ead0` and `d15e774e` in turn, on new seeds and over all phones. Every run of the first kept every promise, and the referee agreed.
+
+| `tidewater-air` 501 to 503 | any message, p99 | SOS | refused | promises |
+| --- | --- | --- | --- | --- |
+| `d15e774e` | 35.2, 38.1, 36.8 | 15.6, 16.2, 23.7 | 5 to 17% | reach broken twice |
+| `21e5ead0` | 14.5, 16.4, 19.0 | 11.9, 11.7, 12.5 | 0.1 to 0.3% | kept |
+
+The slowest ways of seed 503 took 19.4 s, where the least is 3.8. The aim of 14 s is missed, and the first two rows stand in its way.
+
+| where the time went | seconds |
+| --- | --- |
+| hops | 7.5 |
+| the save and the hand-over, which is probably the wait for credit | 5.5 |
+| waiting for air | 3.9 |
+| queues | 1.7 |
+| pulls | 0.8 |
+
+The town at a steady 75 a second refused 2.4, 11.9 and 8.3% on those seeds, where 3% is allowed. Seed 401's 1.9% was luck.
+
+Where radios share no air, `tidewater-heavy` seed 1 went from 9.3 to 10.4 s since `6fefc52b`, and **`tidewater-mixed` from 15.5 to 21.4.** Each is one draw, and neither was traced. Over one phone in a hundred, the second takes 5.9 s, so a few phones set it.
