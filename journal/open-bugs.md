@@ -76,7 +76,7 @@ The testers were models, and so were the authors.
 | [A hub with more dependants than slots](bugs/hub-on-long-path.md) is late at round trips of 2 s and more | `TestKnownBugHubOnALongPathIsLate` | Other lengths of turn did not help. A shorter dial needs a new handshake. |
 | [Twelve desks at a forgetful hub](bugs/desk-behind-forgetful-hub.md) can take over a minute to get several boats' older SOS. They say `catching_up` meanwhile | `TestKnownBugManyDesksBehindAForgetfulHubAreLate` | At a busy hub with three links, [one desk waited 13 minutes](design/tests-of-luck.md#what-the-draws-found), on 1 draw of about 100. No test sets that off. |
 | [`town-air-full`](design/stragglers.md) missed a bound in 2 runs of 3 before credit. A link's patience has no bound, ages run 4 to 6 s short, and about 20 phones of 4,000 measure their radio far too low | no test | With credit, seeds 301 to 303 broke no promise. |
-| A sudden overload of shared air that has never been full can break reach, and a town at a steady 75 a second refuses a fifth of its status | no test | 800 a second on 12 channels broke promises when it lasted 60 s, before [one admission](design/one-admission.md). For 30 s it broke none, before or after. |
+| A sudden overload of shared air that has never been full can break reach, and a town at a steady 75 a second refuses up to an eighth of its status | no test | 800 a second on 12 channels broke promises when it lasted 60 s, before [one admission](design/one-admission.md). For 30 s it broke none, before or after. |
 | A sudden overload by many origins on radios of under 0.1 Mbit/s can make status some seconds late | `TestKnownBugSuddenOverloadOfVerySlowRadiosIsLate` | [It came with one admission](design/one-admission.md#what-stands-in-the-way): about half the draws of one world, against none of 16. |
 | [After ten minutes away on phones' Bluetooth](design/return.md#pockets), phones whose only way in is a boat get history late. One valley in seven has such phones, and four of five of those break reach | `TestKnownBugReturnOnPhoneBluetoothIsLate` | Pacing the boat gained them 5 s and cost it 8 s. Link them in a chain, and give the boat fewer links. Two of seeds 501 to 520 broke reach. |
 | [Full Bluetooth between phones](design/shared-air.md) sometimes breaks reach | `TestKnownBugFullPhoneBluetoothBreaksReach` | SOS alone nearly fill it, and are late in about 1 draw of 100. **[With one admission](design/one-admission.md#where-it-stands) `phone-surge`'s status was late on 3 seeds of 20,** and on none before. |
