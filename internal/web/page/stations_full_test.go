@@ -201,12 +201,18 @@ func TestACutInAChainOfFiveIsNamedOnTheMap(t *testing.T) {
 	clerk.Look("network-cut")
 	clerk.Until(`written.has("CUT: Fairview Church – Mill")`)
 	acknowledgeAbout(clerk, "A link is cut")
+	// A station speaks at the first turn of the clock that is half a period after its last word.
+	step := roll.Period
+	heardLately := func(v *index.View) bool {
+		s, _ := v.Station(call.HolderOf(all[2].Status().Identity).Tag())
+		turn := s.Heard.Add(roll.Period/2 + 2*time.Second).Truncate(roll.Period).Add(roll.Period)
+		step = max(roll.Period, turn.Sub(v.Now())+time.Second)
+		return v.Now().Sub(s.Heard) < roll.Period
+	}
+	all[0].await(func(v *index.View) bool { heardLately(v); return true })
 	for range 4 {
-		v.pass(3 * time.Minute)
-		all[0].await(func(v *index.View) bool {
-			s, _ := v.Station(call.HolderOf(all[2].Status().Identity).Tag())
-			return v.Now().Sub(s.Heard) < 3*time.Minute
-		})
+		v.pass(step)
+		all[0].await(heardLately)
 	}
 	clerk.See("#stations", "Dam: cut off, silent for")
 	clerk.Until(`[...written].some((text) => /^1\d minutes ago/.test(text))`)
