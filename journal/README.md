@@ -4,7 +4,8 @@ Each file records one decision or one bug, as it stood when it was written: the 
 
 - [design/](design) has the decisions. This page lists them all.
 - [bugs/](bugs) has a file for each bug, named for its symptom. Search it before you change a rule that looks needless.
-- [open-bugs.md](open-bugs.md) lists those that are still open, with their tests, and the limits that no fix can lift.
+- [bugs/open/](bugs/open) has those that are still open. [The known issues](../docs/known-issues.md) are made from them.
+- [limits.md](limits.md) says why no fix can lift some limits, [leads.md](leads.md) has reports that nobody has confirmed, and [a few fixed bugs](fixed-without-a-file.md) have no file.
 
 ## Read these ten first
 

@@ -1,6 +1,6 @@
 # What the model's last lives found (partly fixed)
 
-**Found by** the store's model, at `713f4386` and `05bf66f2`, too late to mend safely. [The list of open bugs](../open-bugs.md) names the tests.
+**Found by** the store's model, at `713f4386` and `05bf66f2`, too late to mend safely. [The list of open bugs](open) names the tests.
 
 | seed | what went wrong | cause, and what to try |
 | --- | --- | --- |

@@ -21,7 +21,7 @@
 **A wrong guess.** I first had `long-flood` pour more and try again. That made the relay's memory longer, and it failed all three tries.
 
 **Under stress.** Three at once on 8 cores beside 16 busy loops, on a machine whose load was 55 to 140, 20 of 21 runs passed at `589ba4c` and 20 of 21 at `1c35b11`. The first failure was `burst`, above.
-The second was `boat`, which broke `missing` for 0.1 s, and is [still open](../open-bugs.md). So there have not been twenty in a row. Five runs with 35 ms added to each sync all passed, at `589ba4c`.
+The second was `boat`, which broke `missing` for 0.1 s, and is [still open](open/count-of-missing-messages-is-too-low.md). So there have not been twenty in a row. Five runs with 35 ms added to each sync all passed, at `589ba4c`.
 
 **Since the pipe.** `forgetful` once had "no statuses far behind". The fault was the check's: the town now fetched everything within the 10 s for which the verdict
 ignores a new link. The boat's link is now so slow that this takes about 20 s, so more statuses are judged. `boat` is unchanged.

@@ -17,4 +17,4 @@ With two kept on a fake disk of 130 MB, the node ended up keeping none of the ne
 But those writes took the room that thinning needs. Once all snapshots were removed, the node stayed stuck in 5 stories of 9, against 4, and in 4 with nothing free, against 1. It was not kept.
 A floor for the drafts on top of that had SOS refused on 130 MB, where none had been.
 
-**Test today.** `TestSnapshotsThatFillTheDiskKeepNoSOSOut`, only in part: once the reserve is spent, [the refusal is forced](../open-bugs.md#no-fix). The tests that are named above are gone.
+**Test today.** `TestSnapshotsThatFillTheDiskKeepNoSOSOut`, only in part: once the reserve is spent, [the refusal is forced](../limits.md). The tests that are named above are gone.

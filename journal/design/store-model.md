@@ -244,7 +244,7 @@ Another model than their author read them against the documents. The verdicts ar
 
 | excuse | verdict |
 | --- | --- |
-| A running copy may lack own messages, in a life that has had no inodes | **More than the documents allowed.** The guide to backups said that such a copy has all of them. It is now listed as [an open bug](../open-bugs.md), and the guide says so. The excuse is also wider than its cause: it lasts for the rest of the life, and not only while inodes are short. |
+| A running copy may lack own messages, in a life that has had no inodes | **More than the documents allowed.** The guide to backups said that such a copy has all of them. It is now listed as [an open bug](../bugs/open), and the guide says so. The excuse is also wider than its cause: it lasts for the rest of the life, and not only while inodes are short. |
 | A send is tried again after a hung read | **Fair.** It has the conditions of `Node.patiently`, and the next try is judged in full. It lacks the node's bound of 25 s, and the model does not time a send. |
 | The folder may take 80 blocks over its limit | **More than the documents allow.** They give 32 blocks of part-filled ones, and 16 small own files before a pack. The code keeps up to 24 of those. About ten fixed and open files bring that to 66, and nothing explains the rest. Its limits are at most 1 MB, or about 250 blocks, so the check finds only gross growth. It is a new check, and eased none. |
 | An SOS may be refused with no inodes, under a snapshot or with fewer than four beyond the files that must stay | This one was not declared. With no inode to free a refusal is forced, but the four are a guess, and no user's document names it. |
@@ -309,5 +309,5 @@ A finer clock would deal every pinned seed a new life, so it was left. `TestSeed
 ## The checks that were eased
 
 - The test of a full folder once wanted 3% of older status, and some of the very oldest. Those were the earlier store's rates, and no promise: today's lot draws one status in 128 at that size. The test now also checks exactly that each message which the lot drew is held. It already checked that all is held from the time that `status` gives, which is the promise behind "the latest 1,000".
-- Of the five things that the model no longer asks, two are forced by what the disk tells: a write that a failed sync lost, and an SOS or the limit while writes fail. The other three were not restored. The count of twins in `given_up` is part of [an open bug](../open-bugs.md).
+- Of the five things that the model no longer asks, two are forced by what the disk tells: a write that a failed sync lost, and an SOS or the limit while writes fail. The other three were not restored. The count of twins in `given_up` is part of [an open bug](../bugs/open).
 - The excuse for an upgraded record's longer head only made the model agree with the format: a message whose head is damaged cannot be read.

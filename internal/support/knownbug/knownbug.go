@@ -1,4 +1,4 @@
-// Package knownbug marks the tests of bugs that are still open, which journal/open-bugs.md lists.
+// Package knownbug marks the tests of bugs that are still open, each of which has a file in journal/bugs/open.
 package knownbug
 
 import "testing"
@@ -9,7 +9,7 @@ import "testing"
 func Shows(t testing.TB, symptom error) {
 	t.Helper()
 	if symptom == nil {
-		t.Error("this known bug no longer shows: make its test an ordinary one, and take it out of journal/open-bugs.md and README.md")
+		t.Error("this known bug no longer shows: make its test an ordinary one, and move its file out of journal/bugs/open")
 		return
 	}
 	t.Logf("known bug: %v", symptom)

@@ -1,0 +1,9 @@
+# Small phones slow down over days
+
+**Status.** Open: speed
+
+**For users.** After days, phones of 10 MB that are half full of their own messages spend more CPU on each message. Give them room.
+
+**Tests.** None; `bench/days -village -seed 71`.
+
+**Notes.** In [a village of 72 hours](../../design/matters.md#long-runs) whose phones' own messages take half of their 10 MB, a message costs 66% more on the third day than on the second. Not traced. At 16 MB it was 8%.
