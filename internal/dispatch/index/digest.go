@@ -37,6 +37,7 @@ func (f *folder) forget() {
 // posts returns the messages at some places, in order, but for those that history has lost.
 func (f *folder) posts(places []floodlight.Cursor, fresh []call.Post) ([]call.Post, error) {
 	slices.SortFunc(fresh, func(a, b call.Post) int { return cmp.Compare(a.Cursor, b.Cursor) })
+	fresh = slices.CompactFunc(fresh, func(a, b call.Post) bool { return a.Cursor == b.Cursor }) // what is urgent may be on the step's page too
 	if len(fresh) == len(places) {
 		return fresh, nil
 	}

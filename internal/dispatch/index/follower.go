@@ -15,7 +15,7 @@ import (
 
 const (
 	// layout must change with the tables' form, and with any rule of package call that a row depends on.
-	layout = 20
+	layout = 21
 	// pagesPerRead bounds the history that one read takes in, so that the first answer comes quickly.
 	pagesPerRead = 20
 	// filedAtOnce bounds the messages that are held parsed.

@@ -60,6 +60,19 @@ func TestALiveCallIsFiledAheadOfALongCatchUp(t *testing.T) {
 	}
 }
 
+func TestALiveActOnTheNextPageOfALongCatchUpLeavesItsCallListed(t *testing.T) {
+	r := newSlowRig(t)
+	roof := sos(1, 0, "roof")
+	r.view(roof)
+	r.Arrive(say(county, 5, call.OnMyWay, roof), r.now, false)
+	r.fill(2*farBehind, true)
+	check(t, r.index.ReadAll(t.Context(), func(v *View) {
+		if listed := v.List(Query{Most: 9}).IDs; !slices.Equal(listed, idsOf(roof)) {
+			t.Errorf("the list has %v, and the call is %s", listed, inShort(v, roof))
+		}
+	}))
+}
+
 // entangle adds some calls, and acts on them and on earlier ones.
 func (r *rig) entangle(dice *rand.Rand, calls []floodlight.Message) []floodlight.Message {
 	acts := []call.Act{call.Join, call.Join, call.Join, call.Split, call.Update, call.OnMyWay, call.Close, call.SignOn}
