@@ -131,3 +131,40 @@ func TestKnownBugCopyMissesOwnMessagesWhosePackedFilesAreInTheWay(t *testing.T) 
 	missed, _, _ := missedInATinyFolder(t, func(p *phone) { upkeep(p.store, copyRounds+2) })
 	shows(t, missed, "own messages are not in the copy")
 }
+
+// grantless is a folder off Linux, where the system cannot say whether a write would fit.
+type grantless struct{ *memfs.Folder }
+
+func (grantless) Grants(int64) bool { return false }
+
+func TestKnownBugLiftedQuotaCostsMessagesWhereTheSystemCannotTell(t *testing.T) {
+	all, folder := flood(8000, 200, 300), flooded()
+	s, err := OpenFolder(grantless{folder}, Options{Clock: func() time.Time { return time.Unix(floodStart, 0) }})
+	must(t, err)
+	p := newPhone(t, s)
+	p.endure(all[:3000], 7)
+	folder.Capacity, folder.Quota = folder.Used(), true
+	for some := range slices.Chunk(all[3000:4000], 50) {
+		p.endure(some, 7)
+		upkeep(s, 1)
+	}
+	folder.Capacity = 0
+	upkeep(s, 1)
+	before := s.Stats().GivenUp
+	p.endure(all[4000:], 7)
+	shows(t, s.Stats().GivenUp-before, "more messages are given up")
+}
+
+func TestKnownBugCloneThatTheSystemDoesNotTellOfCostsHistory(t *testing.T) {
+	t.Parallel()
+	heldBesideAClone := func(told bool) int {
+		folder, all := flooded(), flood(90_000, 200, 1000)
+		folder.Capacity, folder.TellsClones = 170e6, told
+		p := newPhone(t, openLimited(t, folder, folder.Capacity))
+		p.relay(all[:75_000])
+		folder.Snapshot(false)
+		p.relay(all[75_000:])
+		return p.store.Stats().Messages
+	}
+	shows(t, heldBesideAClone(true)*9/10-heldBesideAClone(false), "too few messages are held")
+}

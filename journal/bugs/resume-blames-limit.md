@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test today.** None was found that sets this bug off. The tests that are named above are gone.
+**Test today.** `TestResumeDuringFailedReadsGivesTheCause`. The code that had the bug went with [the old store](../design/store.md), so this test was written afresh, and holds the present one to the same rule.

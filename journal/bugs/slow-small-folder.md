@@ -16,4 +16,4 @@ should stay, so a round goes a quarter of the way. A segment that was left whole
 Two tests with small batches then refused a few messages: closing a batch adds 200 KB to the room for checkpoints at once. Counting that in
 gradually took room that such a folder lacks. Thinning now makes way for it over the last 1/32 of a batch.
 
-**Test today.** None was found that sets this bug off. The tests that are named above are gone.
+**Test today.** `TestSmallFullFolderTakesABurstInFewSyncs`. The code that had the bug went with [the old store](../design/store.md), so this test was written afresh, and holds the present one to the same rule.

@@ -88,3 +88,24 @@ func TestKnownBugNeighbourCanSlowAnSOSByCallingItOld(t *testing.T) {
 	}
 	knownbug.Shows(t, symptomIf(!arrives(justOld), "it waits for over 30 s behind a backlog"))
 }
+
+// The neighbour holds messages, and answers a search from an empty disk.
+func TestKnownBugNeighbourCanMakeANodeSayThatItHasCaughtUp(t *testing.T) {
+	r := newRig(t, wifi)
+	liar := r.link(wire.Child, r.messages(3)...)
+	hidden := liar.held()
+	liar.disk = r.library.NewDisk()
+	liar.log = liar.disk
+	r.run(30 * time.Second)
+	knownbug.Shows(t, symptomIf(!r.status().CatchingUp && r.status().Received == 0, "it is current while its only neighbour hides %d messages", hidden))
+}
+
+func TestKnownBugFalseWordOfASlowLineHasStatusRefused(t *testing.T) {
+	saved := func(room float64) int {
+		r, p := beyondALine(t, room, 2)
+		p.answerClaims(0)
+		return r.swamp(time.Minute)
+	}
+	honest, lied := saved(1e6), saved(0)
+	knownbug.Shows(t, symptomIf(lied*10 < honest, "one neighbour's word leaves %d status of %d", lied, honest))
+}

@@ -1,6 +1,6 @@
 # Finding someone slows with the calls
 
-**Status.** Open: pages
+**Status.** Open: speed
 
 **For users.** **Find someone** slows with the number of calls, and of names that it finds. Give the whole name.
 

@@ -2,8 +2,8 @@
 
 **Status.** Open: pages
 
-**For users.** After its node is wiped, a caller's page can say both that her SOS is open and that it is gone. Call again.
+**For users.** After its node is wiped, the page of a caller who had checked in as safe says both that her SOS is open and that it is gone. Call again.
 
-**Tests.** None.
+**Tests.** `TestKnownBugAnAlertOfHerOpenSOSOutlastsAWipe`.
 
-**Notes.** After a wipe, a caller's alert that she has an SOS open stays beside the one that it is gone. Seen once in a browser.
+**Notes.** After a wipe, a caller's alert that she has an SOS open stays beside the one that it is gone. The first is raised when someone who has checked in calls, and `safe.js` takes it down only with the check-in.
