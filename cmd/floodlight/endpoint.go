@@ -76,19 +76,27 @@ func statusOf(ctx context.Context, c *client.Client) (client.Status, error) {
 const reconnectDelay = 500 * time.Millisecond
 
 // keepFollowing calls follow again whenever it loses the node, until ctx ends or it fails otherwise.
-// A quick restart between two requests counts as losing it. A node that has no place for one more viewer is asked again.
+// A quick restart between two requests counts as losing it. A node that has no place for one more viewer is asked again,
+// and so is one whose disk has failed or is full, since that may pass.
 func keepFollowing(cmd *cobra.Command, c *client.Client, follow func(context.Context) error) error {
 	ctx := cmd.Context()
-	for lostAt := (time.Time{}); ; {
+	var lostAt, diskNotedAt time.Time
+	for {
 		err := follow(client.OneRun(ctx))
 		if ctx.Err() != nil {
 			return nil // an interrupt is how following ends
 		}
 		// The node may still hold the request whose connection broke.
 		ownRequest := errors.Is(err, floodlight.ErrInboxBusy) && time.Since(lostAt) < schema.MaxWait
-		if isAway(err) {
+		switch {
+		case isAway(err):
 			cmd.PrintErrln("The node went away. Waiting for it to come back.")
-		} else if !isBusy(err) && !ownRequest {
+		case isDiskFault(err):
+			if time.Since(diskNotedAt) > time.Minute {
+				diskNotedAt = time.Now()
+				cmd.PrintErrf("The node's disk has failed or is full: %v. Waiting for it to work again.\n", err)
+			}
+		case !isBusy(err) && !ownRequest:
 			return err
 		}
 		for again := true; again; again = isAway(err) || isBusy(err) {
@@ -107,6 +115,11 @@ func keepFollowing(cmd *cobra.Command, c *client.Client, follow func(context.Con
 
 // isAway includes a node that is paused, or too slow to answer.
 func isAway(err error) bool { return client.Lost(err) || errors.Is(err, context.DeadlineExceeded) }
+
+func isDiskFault(err error) bool {
+	refusal, refused := errors.AsType[*client.Error](err)
+	return refused && (refusal.Status == http.StatusInternalServerError || refusal.Status == http.StatusInsufficientStorage)
+}
 
 func isBusy(err error) bool {
 	refusal, refused := errors.AsType[*client.Error](err)

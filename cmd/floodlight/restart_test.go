@@ -70,6 +70,26 @@ func TestFollowersOutlastAFullHouse(t *testing.T) {
 	}
 }
 
+func TestInboxFollowerOutlastsAPassingDiskFault(t *testing.T) {
+	u := newUser(t)
+	for status, code := range map[int]string{http.StatusInternalServerError: "internal", http.StatusInsufficientStorage: "disk_full"} {
+		node, err := floodlight.Open(floodlight.Config{Dir: t.TempDir()})
+		check(t, err)
+		t.Cleanup(func() { check(t, node.Close()) })
+		handler, failed := api.New(node, api.Config{}), atomic.Bool{}
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path != "/v1/inbox" || failed.Swap(true) {
+				handler.ServeHTTP(w, r)
+				return
+			}
+			_, _ = node.Send(r.Context(), floodlight.KindSOS, []byte("while the disk failed"), "")
+			http.Error(w, fmt.Sprintf(`{"code": %q, "error": "the disk"}`, code), status)
+		}))
+		t.Cleanup(server.Close)
+		u.start("inbox", "--follow", "--state", code, "--api", server.URL).expect("while the disk failed")
+	}
+}
+
 func TestFollowersOutlastANodeThatGivesNoAnswer(t *testing.T) {
 	t.Parallel()
 	c, err := client.New(wipedAt(t, func(*http.Request) bool { return false }), "")
