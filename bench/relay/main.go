@@ -27,6 +27,7 @@ var (
 	held      = flag.Int("held", 200_000, "messages that the nodes of \"calls\" hold")
 	period    = flag.Duration("for", 30*time.Second, "length of each measurement")
 	stored    = flag.Int("stored", 5_000_000, "messages that the node of \"big\" holds")
+	origins   = flag.Int("origins", 1, "senders of a stored history")
 	bounded   = flag.Bool("bounded", false, "hold the node of \"load\" to -max-bytes too, so that it gives up old messages")
 	linkMbit  = flag.Float64("mbit", lan.DefaultBitsPerSecond/1e6, "rate that the nodes of \"fill\" are told their link has")
 	program   = flag.String("binary", "", "the floodlight program to measure (default: build this checkout's)")
