@@ -68,7 +68,7 @@ These were reported at `7fbccfa`, and have no file of their own.
 | overlong SOS fails unseen | `TestOverlongSOSSaysSoInEveryView` |
 | another phone closes her call | `TestScriptsAnswerGivesNoPowerOverHerCall`, `TestPhonesOfOneNodeEachHaveTheirOwnCall` |
 | leads with "0 reached everyone" | `TestVerdictDoesNotReassureWrongly`, `TestReportSaysWhereAValleyWasCutOff` |
-| gaps too wide; split rows; false ends; "in range, but not linked" | `TestEveryRowOfASparseValleyMatchesItsPositionsAndRawRecord` (the issue's three valleys), `TestRowsFollowClusters`, `TestMapKeepsTheMainClusterWhenAnotherOutgrowsIt` |
+| gaps too wide; split rows; false ends; "in range, but not linked" | `TestEveryRowOfASparseValleyMatchesItsPositionsAndRawRecord` (three valleys), `TestRowsFollowClusters`, `TestMapKeepsTheMainClusterWhenAnotherOutgrowsIt` |
 | Show draws a frame from before the cut; long links not mentioned | `TestShowDrawsTheCutInALongRun` |
 | inbox_stuck | `TestInboxGoesOnAfterARestoreOfASmallFolder` |
 | follow_misses_restore, follow_dies_in_backlog | `TestFollowersGoOnAfterARestartInTheirFirstReading` |

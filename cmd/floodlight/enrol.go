@@ -21,7 +21,7 @@ func newEnrolCommand() *cobra.Command {
 		Long: `Where a county's keys are trusted, only an enrolled crew's word takes a call out of Waiting. Anyone
 else shows as a neighbour. An enrolled station vouches for the crews that sign on with its sheet.`,
 		Example: `  floodlight enrol code                                     on the crew's node
-  floodlight enrol add 5RPN-0B2X-Y8VD-3K7M-QW4T Boat 7      on a desk, with that code
+  floodlight enrol add VPG3-NHN4-N1RQ-QNSV-HDG8 Boat 7      on a desk, with that code
   floodlight enrol revoke Boat 7`,
 	}
 	cmd.AddCommand(newEnrolCodeCommand(), newEnrolAddCommand(), newRevokeCommand(),

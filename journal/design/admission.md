@@ -67,7 +67,7 @@ The [table of capacities](../../docs/engineer/air.md#what-it-carries) is of `e54
 
 ## Weighing a delay by what a queue does
 
-This round followed the figures above. Every gate's state was printed every 2 s. The trials came before the tree was routed round jammed relays.
+These trials followed the figures above. Every gate's state was printed every 2 s. They came before the tree was routed round jammed relays.
 
 | scenario | what the trace showed |
 | --- | --- |

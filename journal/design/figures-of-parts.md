@@ -79,3 +79,43 @@ With no limit, both take 10 to 12 µs. Those are at least three runs each on a q
 
 Along 30 km, the list of hops is nine tenths of its airtime, and the busiest radio fills at about 45 messages a second. Even at 10 a second, dropped links leave only 43% of messages reaching every phone.
 These are from `go run ./bench/localmesh 30:10 30:50`, in virtual time and without interference. [The journal](localmesh2.md) has all the runs, and where the model differs from the app.
+
+## A node's cost beside `b099ad5`
+
+These and the tables below were in the manual of `01c544bf`. The first is of `138770b6`, whose aim was 0.75 of that release's CPU, and the second of `8014eb75`.
+
+| figure | now | `b099ad5` |
+| --- | --- | --- |
+| CPU a delivery in the strip, which is 90 hops long | 143 to 152 µs | 151 to 164 µs |
+| in the valley, where nearly every phone gets batches | 126 to 132 µs | 123 to 130 µs |
+| the largest node's resident memory, in the strip | 27.9 to 28.0 MB | 25.0 to 25.4 MB |
+
+| figure | now | `b099ad5` | command |
+| --- | --- | --- | --- |
+| CPU a relayed message at 200 a second, hand-over included | 114 to 252 µs | 98 to 193 µs | `load` |
+| sends a second over HTTP, from 64 clients | 6,300 to 7,000 | 2,900 to 3,200 | `sends` |
+| from one client | 910 to 1,180 | 1,590 to 1,740 | `sends` |
+| peak resident memory, with a 20 MB disk that is giving up space | 27.9 to 30.4 MB on a busy machine, and 29.8 to 31.9 with cgo | not measured | `-for 68s -rate 800 -bounded -max-bytes 20000000 load` |
+
+## Drills on one machine
+
+| scenario | commit | nodes a core | spread p99 | beside it |
+| --- | --- | --- | --- | --- |
+| `--phones 120 --rate 20`, seeds 1 to 3 | `72a3c62e` | 30 | 0.40, 0.42 and 0.31 s; SOS 0.32, 0.31 and 0.27 s | `e548390`: SOS 0.46, 0.35 and 0.32 s |
+| `--phones 360 --length 7`, 90 hops long | `138770b6` | 22.5 | 1.51, 1.54 and 1.55 s | simulator: 1.45 s |
+| the same, while the host took back up to 17% | `1c09fd5e` | 22.5 | 1.59, 1.79 and 2.12 s | simulator: 1.50 s |
+
+## Five runs of 40,000 real processes
+
+**40,000 real processes broke reach in the latest three of five runs.** The scenario is `tidewater`, on 256 VMs of 8 cores. They differed in speed by a factor of two, and their network used the same cores. At the peak of the first two runs, two machines lost power and their unsynced writes, three were cut off for 19 s, and one stood still for 8 s. In the others, one lost power for 8 or 9 s.
+
+| | `e20764b`, seed 9101 | `c059b7e`, seed 9101 | `d15e774e`, seed 20271 | `ab5a61ca`, seed 20272 | `d0f0ca9b`, seed 20273 |
+| --- | --- | --- | --- | --- | --- |
+| promises | all kept | all kept | **reach broken** | **reach and never lost broken** | **reach broken** |
+| spread p50; p99 | 9.9; 20.0 s | 4.7; 12.3 s | p99 never: 89 of 6,963 messages had not got round | 13.1 s; never: 399 of 5,540 | 11.9; 41.9 s |
+| SOS spread p99 | 14.8 s | 10.1 s | 24.1 s | 18.9 s | 15.6 s |
+| heal p99 | 46 s | 48 s | 61 s | 42 s | 54 s |
+| status refused | none | none | none | 17% | 13% |
+| machines that did not keep up | 7 | 8 | not recorded | 70 | 55 |
+
+In each run, one to three overloaded machines made most of the tail. In the last, one whose host took back half of it was the only way to a fifth of the phones. The journal has where the time went in [the fifth](full-size-gathering.md), [the fourth](full-size-throttled.md), [the third](where-the-time-goes.md), and [the first two](large-run.md). The second had a rule of admission that has since been taken out.

@@ -5,7 +5,7 @@ A model that had written none of the product did this check, so every finding he
 
 ## What the documents promise, and who judges it
 
-All five promises of the brief have a verdict in `test/`, as does each row of the earlier list. These had none.
+All five promises have a verdict in `test/`, as does each row of the earlier list. These had none.
 
 | promise | where it is made | now judged under faults by |
 | --- | --- | --- |
@@ -54,7 +54,7 @@ Each is one run, on a machine of 32 cores that had much other work.
 | `b8ab5df8` | the desk's load | 67 | 2,077 | Every promise kept, in 9,346 checks. |
 | `b8ab5df8` | the scripts | 142 | | 149 of 150 |
 | `85b0661e` | the second judge: tiny disks, low caps, slow links, several faults a second, an upgrade of full nodes | 60 | 28,312 | Six runs, whose flags are all below. |
-| `5cc7c50d` | long, seed 2201 | 80 | 125,916 | The brief's five promises were kept in all twelve acts. **`long-flood` broke `passed`** for one SOS. |
+| `5cc7c50d` | long, seed 2201 | 80 | 125,916 | The five promises were kept in all twelve acts. **`long-flood` broke `passed`** for one SOS. |
 | `5cc7c50d` | the second judge: no limits, limits, and an upgrade | 42 to 81 | 11,426 | Its only flag is that full nodes give up messages. It noticed 30 spoilt records of 30. |
 | `5cc7c50d` | the desk's load | 44 | 1,983 | Every promise kept, in 9,683 checks. |
 | `5cc7c50d` | the scripts | 70 | | 149 of 150. `power_cut_after_resume` gave no verdict in 600 s. |

@@ -6,7 +6,7 @@ A model that had written none of the product did this check, so every finding he
 
 ## The promises
 
-These are from the brief, the README, the manual and the changelog. The first five are the brief's.
+These are from the README, the manual and the changelog. The first five are the main promises.
 
 | name in the verdict | a client is promised |
 | --- | --- |

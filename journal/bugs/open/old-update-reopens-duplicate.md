@@ -2,7 +2,7 @@
 
 **Status.** Open: wrong
 
-**For users.** A duplicate that was closed with its main call can open again, if the main caller's later update was written by an earlier release. Close it again.
+**For users.** A duplicate that was closed with its main call can open again, if the main caller's later update does not say whether it [followed the close](../../../docs/developer/bodies.md#calls-and-acts), as one written by hand may not. Close it again.
 
 **Tests.** `TestKnownBugAnEarlierReleasesUpdateAfterACloseReopensTheWholeRow`.
 

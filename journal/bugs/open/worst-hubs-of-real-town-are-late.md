@@ -2,7 +2,7 @@
 
 **Status.** Open: late
 
-**For users.** In `aachen`, a real town's mesh, messages are late behind the busiest hubs. Add a second way in.
+**For users.** In a simulation of Aachen's rooftop mesh, messages are late behind the busiest hubs. Add a second way in.
 
 **Tests.** `TestKnownBugAachensWorstHubsAreLate`.
 
