@@ -157,22 +157,28 @@ func (r *Reader) parties() (all []call.Party) {
 	return append(all, doubted...)
 }
 
+// noThread counts as call.ErrNotFound, whose own words are about a call.
+type noThread string
+
+func (why noThread) Error() string { return string(why) }
+func (noThread) Unwrap() error     { return call.ErrNotFound }
+
 // find takes zero for her own.
 func (r *Reader) find(id call.Crew) (call.Party, error) {
 	node := r.v.Reader()
 	switch {
 	case len(node.Trust) == 0:
-		return call.Party{}, fmt.Errorf("%w: this node trusts no desk's key, so it has no thread", call.ErrNotFound)
+		return call.Party{}, noThread("this node trusts no desk's key, so it has no thread")
 	case !r.desk && (id == 0 || id == r.self.Crew):
 		return r.self, nil
 	case !r.desk:
-		return call.Party{}, fmt.Errorf("%w: only a desk has others' threads", call.ErrNotFound)
+		return call.Party{}, noThread("only a desk has others' threads")
 	case id == 0:
 		return call.Party{}, fmt.Errorf("%w: a desk has no thread of its own, so name a station's or a crew's", call.ErrMalformed)
 	}
 	p, found := r.known(id)
 	if !found || r.standing(p).Role == call.RoleDesk {
-		return p, fmt.Errorf("%w: no station or crew has the thread %v", call.ErrNotFound, id)
+		return p, noThread(fmt.Sprint("no station or crew has the thread ", id))
 	}
 	return p, nil
 }
