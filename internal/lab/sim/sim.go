@@ -43,7 +43,7 @@ const phonesPerCore = 250
 const MaxDeliveries = 10_000_000_000
 
 // A rough size of a run's heap, with the collector's slack.
-const heapBytesPerPhone, heapBytesPerDelivery = 60 << 10, 14
+const heapBytesPerPhone, heapBytesPerDelivery = 200 << 10, 14
 
 // Run runs a prepared scenario from its seed, and judges it. A broken promise is not an error, but
 // part of the report. A node that panics or breaks the radio's limits is.
