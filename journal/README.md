@@ -203,4 +203,5 @@ These commits are in main's history, but none of their changes is in its files. 
 - [The tests that had been eased](design/eased-tests.md). A record.
 - [Quicker tests](design/quick-tests.md). Holds. [ci-lanes](design/ci-lanes.md) replaces its order of checks.
 - [CI in lanes](design/ci-lanes.md). Holds.
+- [One list of known issues](design/known-issues.md). Holds.
 - [Building a release](design/release.md). Holds.

@@ -26,6 +26,7 @@ These are the reasons. [The manual](../docs/limits.md) says what to do about eac
 | Removing a desk's key closes again the calls that it had reopened. | [A thief's reopening has the same bytes as the clerk's](bugs/removed-key-takes-its-reopenings.md). | `TestARemovedKeysReopeningGoesWithItUnlessTheCallerHasWrittenSince` |
 | A short cursor, into an earlier release's messages, passes unchecked on another history. | [Two folders give the same number, and released programs compare those](bugs/bookmarks-and-earlier-releases.md). | `TestKnownBugACursorIntoAnEarlierReleasesHistoryIsNotChecked` |
 | A key that a neighbour only names keeps a node catching up. | [An honest full relay whose source is away sends the same bytes](bugs/named-keys.md). With an expiry, a node that lacked an SOS said that it was current. | `TestKnownBugKeyThatANeighbourOnlyNamedKeepsANodeCatchingUp` |
+| On a machine that is overloaded many times over, a backlog crosses full relays late, and a copy takes over a second to get a new key. | [The outside check's five nodes need 10 to 19 CPU-seconds for it](bugs/starved-catch-up-is-late.md), so any deadline fails under some share of a core. A relay that stored none of a backlog would lower that share, and was not built. | |
 | A cut-off group says that it is current. | It cannot know what it has missed. | |
 | While a disk fails writes, SOS can take a folder past a very small `--max-bytes`. | No log can go until it is sealed, so a failure that lasts must end in this or in a refused SOS. More room under the limit would put that off, and cost history at all other times. | `TestSOSPassesTheLimitWhileOneOfTwoSealsFails` |
 | In a browser, an SOS's position waits while the page is hidden. | [Chromium gives a hidden page none](design/android-courier.md). | `TestKnownBugPositionWaitsWhileThePageIsHidden` |

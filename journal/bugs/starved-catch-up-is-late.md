@@ -1,4 +1,4 @@
-# On a starved machine, a backlog crosses two forgetful relays late (open)
+# On a starved machine, a backlog crosses two forgetful relays late
 
 **Found by** the outside check, in a run of CI beside much other work: a load of over 100 on 32 cores, with sends that took up to 3.6 s. In the act `forgetful`, the town had the boat's 8,000 messages 66 s after the last fault, where 60 are allowed. None was lost.
 
@@ -56,10 +56,10 @@ With three on a core it is still about a fifth slower than `b099ad5`. The check'
 
 ## Still open
 
-- **The lateness itself.** No test shows it every time: work takes no virtual time. A try with a town whose radio was slow at first
+- **The lateness itself** is listed as [a limit](../limits.md). No test shows it every time: work takes no virtual time. A try with a town whose radio was slow at first
   did not mislead its gauge, and was level in 4 s. To see it, run five acts on one core. A relay of 300 KB could pass a backlog on
   without storing any of it; that was not built.
 - **Sixteen nodes on one core** (`starved_backlog`) once took 57 s of their 60 on a busy machine. On an idle one they took 32 to 38 s in three runs, and 30 to 32 at `8177236a`.
 - **Slow syncs are another fault.** In one run of `b099ad5` with each sync 0.1 s longer and CPU to spare, the town had its 8,000 after 16 s.
-  But the relays were still catching up after 80 s, and `reach` broke 31 times; the five breaches that were read were at the relays. The cause is not known.
+  But the relays were still catching up after 80 s, and `reach` broke 31 times; the five breaches that were read were at the relays. The cause is not known. [It has been run again since](open/slow-syncs-make-full-relays-late.md).
 - `told` broke in one run of 15 after that change. That was [another bug](given-up-at-end-of-history.md), which is fixed.
