@@ -187,6 +187,28 @@ func TestAJoinedCallerWhoWasOutOfReachGetsTheDesksWords(t *testing.T) {
 	}
 }
 
+func TestWordsThatAJoinedCallGetsInPublicAreNotSaidToBeSealed(t *testing.T) {
+	inSealingParish(t, func(p *parish) {
+		ann, bob := p.add(), p.add()
+		p.settle()
+		sealed, open := ann.calls("", private, ""), bob.sos("open")
+		bob.reach(false)
+		p.desk.say("", open, call.Intent{Act: call.Join, Into: sealed.String()})
+		for range 2 { // and a retry
+			saved := must(p.desk.Writer.Act(p.t.Context(), sealed, speaker(""), call.Intent{Act: call.Note, Text: "Go to the roof"}, "key"))
+			if saved.Sealed {
+				p.t.Error("the desk is told that its words are sealed")
+			}
+		}
+		bob.reach(true)
+		p.settle()
+		p.wantHidden("Go to the roof", marker)
+		if hers, _ := ann.said(sealed); strings.Count(hers, "Go to the roof") != 1 {
+			p.t.Errorf("she reads %s", hers)
+		}
+	})
+}
+
 // failing has room for only so many more messages.
 type failing struct {
 	*floodlight.Node

@@ -242,6 +242,7 @@ func (w *Writer) act(ctx context.Context, id floodlight.ID, who call.Speaker, in
 	if err != nil {
 		return Saved{}, err
 	}
+	body = body.AsOpenAs(others)
 	// The duplicates go first, so that a retry does whatever is left.
 	if err := w.sendOutOfTurn(ctx, id, others); err != nil {
 		return Saved{}, err

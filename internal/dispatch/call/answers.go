@@ -20,6 +20,12 @@ const (
 	mostAnswers = 100
 )
 
+// sealedAnswer is what SealAnswer has taken out of a body.
+type sealedAnswer struct {
+	words string
+	parts [][]byte
+}
+
 func boxName(box []byte) string { return digest(string(box))[:boxLetters] }
 
 func answerPurpose(id floodlight.ID) string { return fmt.Sprint("answer ", id) }
@@ -73,8 +79,17 @@ func SealAnswer(id floodlight.ID, posts []Post, r Reader, who Speaker, in Intent
 		body.Boxes += boxName(box)
 		parts = append(parts, Body{Act: Sealed, Call: id, Seq: 1, Cipher: &Cipher{Box: box}}.Encode())
 	}
-	body.Text, body.parts = SealedWords, &parts
+	body.Text, body.answer = SealedWords, &sealedAnswer{body.Text, parts}
 	return body, nil
+}
+
+// AsOpenAs unseals a body from SealAnswer if one of those for the rest of its row has its words in public.
+// Its writer would otherwise be told that they are sealed.
+func (b Body) AsOpenAs(others []Body) Body {
+	if b.Boxes != "" && slices.ContainsFunc(others, func(other Body) bool { return other.Text == b.answer.words }) {
+		b.Text, b.Boxes, b.answer = b.answer.words, "", nil
+	}
+	return b
 }
 
 // Withheld reports whether a body from SealAnswer has gone without its words.
@@ -82,10 +97,10 @@ func (b Body) Withheld() bool { return b.Text == SealedWords && b.Boxes == "" &&
 
 // SealedParts are those to send before a body from SealAnswer.
 func (b Body) SealedParts() [][]byte {
-	if b.parts == nil {
+	if b.answer == nil {
 		return nil
 	}
-	return *b.parts
+	return b.answer.parts
 }
 
 // answer reads the sealed words of an act.

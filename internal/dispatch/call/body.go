@@ -104,9 +104,9 @@ type Body struct {
 	Once string `json:"-"`
 	// Sealed says that a Sealed part has the rest of the message. It differs whenever that does.
 	Sealed string `json:"-"`
-	// Boxes names the Sealed parts that have the words of a helper's act. Until those are sent, they are in parts.
-	Boxes string `json:"-"`
-	parts *[][]byte
+	// Boxes names the Sealed parts that have the words of a helper's act. Until those are sent, they are in answer.
+	Boxes  string `json:"-"`
+	answer *sealedAnswer
 
 	Act Act `json:"act,omitempty"` // empty for a call or a status
 	// Stamp names a message about a call, and Saw lists the stamps that its writer had seen.
