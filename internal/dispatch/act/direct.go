@@ -69,8 +69,12 @@ func (w *Writer) compose(ctx context.Context, id floodlight.ID, r record, who ca
 		}
 		return body, others, err
 	}
+	read := w.index.Read
+	if grouped {
+		read = w.index.ReadGathered
+	}
 	// What is joined to the call may be far older than it.
-	readErr := w.index.Read(func(v *index.View) {
+	readErr := read(func(v *index.View) {
 		switch others, err = nil, nil; {
 		case v.Reading() && standsAlone(id, r, in.Act):
 		case v.Reading() && !grouped:

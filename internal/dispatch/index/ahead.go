@@ -11,29 +11,48 @@ import (
 // They come to it again in its turn, and that changes nothing.
 const (
 	farBehind = pagesPerRead * floodlight.MaxPage
+	// screenPages is the most that a screen files of a catch-up, whose end moves on meanwhile.
+	screenPages = 8
 	// mostSkimmed bounds the messages that one step looks through for what is urgent.
 	mostSkimmed = 50 * floodlight.MaxPage
 	// tokenLength is the page of a step that is not for taking in history.
 	tokenLength = 100
 )
 
+// need is what a reader wants of history that is unread.
+type need int
+
+const (
+	needSome   need = iota // up to pagesPerRead
+	needLatest             // what is urgent; the rest too, unless a catch-up is bringing much
+	needOwn                // only some calls, for which it will search; so it goes ahead of the others
+	needAll
+)
+
 // stride is how much a step reads.
 type stride struct {
-	length      int // of a page
-	pages, most int // it ends after any so many pages if another reader waits, and otherwise after the most
-	reach       int // what is urgent is looked for only if more messages than this have come
+	length int  // of a page
+	most   int  // pages; it ends after any if another reader waits
+	reach  int  // what is urgent is looked for only if more messages than this have come
+	near   bool // its reader can have all of history, so it gives way only to an act, and then comes back
 }
 
 // stride keeps steps short while there is much to read, since an act takes several turns.
-func (f *follower) stride(unread int) stride {
-	switch far := unread > farBehind; {
+func (f *follower) stride(p *progress, status floodlight.Status) stride {
+	unread, length := p.unread(status), f.pageLength()
+	token := min(length, tokenLength)
+	far := unread > farBehind || f.need == needOwn && unread > floodlight.MaxPage
+	switch {
 	case far && f.passing, f.choked():
-		length := min(f.pageLength(), tokenLength)
-		return stride{length, 1, 1, length}
-	case far:
-		return stride{f.pageLength(), 1, pagesPerRead, farBehind}
+		return stride{token, 1, token, false}
+	case far && f.need == needOwn:
+		return stride{length, 1, length, false}
+	case f.need == needLatest && status.CatchingUp && !status.Alone && status.End > p.To+floodlight.MaxPage:
+		return stride{length, screenPages, length, false}
+	case f.need == needAll && f.needed == needOwn: // which will soon be back
+		return stride{token, pagesPerRead, farBehind, false}
 	}
-	return stride{f.pageLength(), pagesPerRead, pagesPerRead, farBehind}
+	return stride{length, pagesPerRead, farBehind, !far && f.need != needAll}
 }
 
 // end is the place after all that may have been filed.

@@ -133,10 +133,14 @@ type follower struct {
 
 	// guard runs a part of a step that reads history, and neither saves nor clears the tables.
 	guard func(run func() error) error
-	// wanted reports whether another reader waits for its turn.
-	wanted func() bool
+	// wanted is that of the turns.
+	wanted func(byAny bool) bool
 	// passing says that the reader whose turn it is can leave history to another, who is reading all of it.
 	passing bool
+	// need is that reader's, and needed that of the one before.
+	need, needed need
+	// gaveWay is the pages after which its step was cut short for an act, if it is to come back.
+	gaveWay int
 
 	mu     sync.Mutex
 	doubts []span // where a reader has found a message missing
@@ -185,7 +189,8 @@ func (f *follower) advance(status floodlight.Status, to filer) error {
 	next := f.progress
 	next.Stretches = f.source.Stretches()
 	var filed int
-	by := f.stride(next.unread(status))
+	by := f.stride(&next, status)
+	f.gaveWay = 0
 	err := f.step(func() error {
 		urgent, err := f.skim(&next, status, by.reach, to)
 		if err != nil {
@@ -219,16 +224,19 @@ func (f *follower) advance(status floodlight.Status, to filer) error {
 	return f.advance(status, to)
 }
 
-// fileOn files some pages of messages, and more up to a stride's most while no other reader waits. If they have long calls
+// fileOn files a page of messages, and more up to a stride's most while no other reader waits. If they have long calls
 // folded again, it reads on until it has taken in as many as those calls had. So the folding costs no more than the
 // reading, where it would grow by its square.
 func (f *follower) fileOn(tx *tables.Tx, p *progress, entries []floodlight.Entry, by stride, to filer) (filed int, err error) {
-	for read := by.pages; err == nil; read += by.pages {
+	for read := 1; err == nil; read++ {
 		if err := fileAll(tx, p, entries, to); err != nil {
 			return 0, err
 		}
-		enough := read >= by.most || f.wanted()
+		enough := read >= by.most || f.wanted(!by.near)
 		if filed += len(entries); !p.reading() || enough && filed >= p.toFoldAgain() || tx.Bytes() > f.stepBytes() {
+			if by.near && p.reading() && tx.Bytes() <= f.stepBytes() {
+				f.gaveWay = read
+			}
 			return filed, to.settle(tx, p)
 		}
 		entries, err = f.readMore(p, by)
@@ -243,23 +251,19 @@ func (p *progress) toFoldAgain() (messages int) {
 	return messages
 }
 
+// readMore reads a page. The short one at the end of history does not count.
 func (f *follower) readMore(p *progress, by stride) ([]floodlight.Entry, error) {
-	var pages [][]floodlight.Entry
-	left, room := by.pages, f.stepBytes()
-	for p.Behind = true; left > 0 && room >= 0 && p.reading(); {
-		forwards := p.Behind
-		page, err := f.readPage(p, by.length)
-		if err != nil {
-			return nil, err
-		}
-		if pages, room = append(pages, page), room-bytesToFile(page); !forwards || p.Behind { // the short one at the end is free
-			left--
-		}
+	p.Behind = true
+	entries, err := f.readPage(p, by.length)
+	if err == nil && !p.Behind && p.reading() {
+		var older []floodlight.Entry
+		older, err = f.readPage(p, by.length)
+		entries = append(entries, older...)
 	}
 	if p.Whole {
 		p.From = floodlight.Start
 	}
-	return slices.Concat(pages...), nil
+	return entries, err
 }
 
 func (f *follower) readPage(p *progress, length int) ([]floodlight.Entry, error) {

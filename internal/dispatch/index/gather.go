@@ -47,7 +47,7 @@ func (x *Index) ReadCrews(ctx context.Context, f func(*View)) error { return x.R
 func (x *Index) gather(ctx context.Context, wanted func(*View) ([]floodlight.ID, bool), f func(*View)) error {
 	for end, done := x.source.Status().End, false; ; {
 		var s hunt
-		if err := cmp.Or(ctx.Err(), x.readSome(ctx, earlierAnswer, func(v *View) {
+		if err := cmp.Or(ctx.Err(), x.readSome(ctx, needOwn, func(v *View) {
 			if s, done = (hunt{}), !v.Reading(); !done {
 				ids, known := wanted(v)
 				if s = v.lacks(ids, end); !known || len(s.ids) > 0 && (s.was.sieve.begun || v.End() < end) {
@@ -224,7 +224,7 @@ func (x *Index) searchBack(ctx context.Context, in span, picks picker, take func
 
 // fileFound does nothing if the tables have begun again since the search was planned.
 func (x *Index) fileFound(ctx context.Context, h *hunt, found []floodlight.Entry) error {
-	if _, _, err := x.calls.await(ctx, noAnswer); err != nil {
+	if _, _, err := x.calls.hurry(ctx, noAnswer); err != nil {
 		return err
 	}
 	defer x.calls.Unlock()

@@ -179,3 +179,75 @@ func TestANewKeysClockIsSoughtOnlyOnceItHasANotice(t *testing.T) {
 		t.Errorf("the notices in force are %q", got)
 	}
 }
+
+func TestAnActDoesNotFileACatchUpThatIsNearlyRead(t *testing.T) {
+	r := newRig(t)
+	old, live := sos(1, 1, "old"), sos(2, 2990, "live")
+	r.view(sos(1, 0, "before"))
+	r.fill(farBehind/2, true)
+	r.Arrive(old, r.now, true)
+	r.Arrive(say(county, 2995, call.Close, live), r.now, true)
+	r.Arrive(live, r.now, false)
+	check(t, r.index.ReadGroups(t.Context(), idsOf(live), func(*View) {}))
+	check(t, r.index.ReadGathered(func(v *View) {
+		if _, held := v.Call(old.ID, 0); held || !v.Reading() {
+			t.Error("it has filed the rest")
+		}
+		if c, held := v.Call(live.ID, 0); !held || c.State != call.StateClosed {
+			t.Errorf("its call is %s", summary(c, held))
+		}
+	}))
+}
+
+func TestAScreenShowsALiveCallWithoutFilingACatchUp(t *testing.T) {
+	for _, catchingUp := range []bool{true, false} {
+		r, live := newRig(t), sos(2, 2990, "live")
+		r.view(sos(1, 0, "before"))
+		r.Node.CatchingUp = catchingUp
+		r.fill(screenPages*floodlight.MaxPage, true)
+		r.Arrive(live, r.now, false)
+		check(t, r.index.ReadLatest(func(v *View) {
+			if _, held := v.Call(live.ID, 0); !held || v.Reading() != catchingUp {
+				t.Errorf("catching up: %v; it has the live call: %v, and leaves %d messages", catchingUp, held, v.Unread())
+			}
+		}))
+	}
+}
+
+func TestAReaderThatGivesWayToActsStillGetsAllOfAShortHistory(t *testing.T) {
+	r := newRig(t)
+	r.view(sos(1, 0, "before"))
+	r.fill(farBehind-1, true)
+	r.index.calls.hurried.Add(1) // as if one were always on its way
+	read := 0
+	check(t, r.index.Read(func(v *View) {
+		if read++; v.Reading() || read > 1 {
+			t.Errorf("answer %d leaves %d messages", read, v.Unread())
+		}
+	}))
+}
+
+func TestReadersOfEveryNeedLeaveTheAnswersOfAFreshIndex(t *testing.T) {
+	for seed := range uint64(4) {
+		dice, r := rand.New(rand.NewPCG(seed, 3)), newSlowRig(t)
+		var calls []floodlight.Message
+		for range 4 {
+			calls = r.entangle(dice, calls)
+			r.fill(dice.IntN(2)*screenPages*floodlight.MaxPage, true)
+			r.Node.CatchingUp = dice.IntN(2) == 0
+			r.index.readingAll.Store(dice.Int32N(2))
+			r.index.calls.hurried.Store(dice.Int32N(2))
+			for range 6 {
+				if need := need(dice.IntN(4)); need == needOwn {
+					check(t, r.index.ReadGroups(t.Context(), idsOf(calls[dice.IntN(len(calls))]), func(*View) {}))
+				} else {
+					check(t, r.index.readSome(t.Context(), need, func(*View) {}))
+				}
+			}
+		}
+		r.index.readingAll.Store(0)
+		if got, want := answers(t, r.index, 0), answers(t, New(r.History, Options{Trust: trust, Now: r.index.options.Now}), 0); !slices.Equal(got, want) {
+			t.Errorf("seed %d:\n got %s\nwant %s", seed, got, want)
+		}
+	}
+}

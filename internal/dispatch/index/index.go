@@ -155,32 +155,56 @@ func (x *Index) release() {
 // Read takes in a bounded stretch of history, the latest first, and calls f with the result, which is
 // good until f returns. Readers run side by side. f must not call Read, and is called again
 // if the file fails or moves on under it. While another reader hangs, it gets what had been read before.
-func (x *Index) Read(f func(*View)) error { return x.readSome(context.Background(), earlierAnswer, f) }
+func (x *Index) Read(f func(*View)) error { return x.readSome(context.Background(), needSome, f) }
 
-func (x *Index) readSome(ctx context.Context, takes fallback, f func(*View)) error {
-	err := x.read(ctx, takes, f)
+// ReadLatest is Read for a screen, which would sooner show live calls now than wait for a catch-up to be filed.
+func (x *Index) ReadLatest(f func(*View)) error {
+	return x.readSome(context.Background(), needLatest, f)
+}
+
+// ReadGathered is Read for calls that ReadGroups has just taken in. It waits for no other history but what is urgent.
+func (x *Index) ReadGathered(f func(*View)) error {
+	return x.readSome(context.Background(), needOwn, f)
+}
+
+func (x *Index) readSome(ctx context.Context, need need, f func(*View)) error {
+	err := x.read(ctx, need, f)
 	if errors.Is(err, tables.ErrDamaged) {
-		err = x.read(ctx, takes, f)
+		err = x.read(ctx, need, f)
 	}
 	for errors.Is(err, tables.ErrOvertaken) {
-		err = x.read(ctx, takes, f)
+		err = x.read(ctx, need, f)
 	}
 	return err
 }
 
-func (x *Index) read(ctx context.Context, takes fallback, f func(*View)) error {
-	x.awaitSave(ctx, takes)
-	v, instead, err := x.calls.await(ctx, takes)
-	if err == nil && !instead {
-		v, err = x.view(takes != noAnswer && x.readingAll.Load() > 0)
+func (x *Index) read(ctx context.Context, need need, f func(*View)) error {
+	await, takes := x.calls.await, earlierAnswer
+	if need == needOwn {
+		await = x.calls.hurry
 	}
-	if err != nil {
-		return err
+	if need == needAll {
+		takes = noAnswer
 	}
-	return v.tx.Run(func() error {
-		f(v)
-		return v.err()
-	})
+	for pages, done := 0, false; ; {
+		x.awaitSave(ctx, takes)
+		v, instead, err := await(ctx, takes)
+		if err == nil && !instead {
+			v, err = x.view(need)
+		}
+		if err != nil {
+			return err
+		}
+		pages += v.gaveWay
+		if err := v.tx.Run(func() error {
+			if done = v.gaveWay == 0 || pages >= pagesPerRead; done {
+				f(v)
+			}
+			return v.err()
+		}); err != nil || done {
+			return err
+		}
+	}
 }
 
 // ReadAll is like Read, but first takes in all of history. Other readers get their turns meanwhile.
@@ -191,7 +215,7 @@ func (x *Index) ReadAll(ctx context.Context, f func(*View)) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		if err := x.readSome(ctx, noAnswer, func(v *View) {
+		if err := x.readSome(ctx, needAll, func(v *View) {
 			if done = !v.Reading(); done {
 				f(v)
 			}

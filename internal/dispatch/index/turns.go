@@ -19,6 +19,7 @@ type turns[T interface {
 	turn    chan struct{}
 	tables  T
 	waiting atomic.Int32
+	hurried atomic.Int32 // those of them that are
 
 	mu     sync.Mutex
 	before func() (A, bool) // during a step, answers as they were before it
@@ -39,11 +40,29 @@ const (
 func (t *turns[T, A]) Lock()   { t.turn <- struct{}{} }
 func (t *turns[T, A]) Unlock() { <-t.turn }
 
-func (t *turns[T, A]) wanted() bool { return t.waiting.Load() > 0 }
+// wanted reports whether another reader waits, or else only whether one in a hurry does.
+func (t *turns[T, A]) wanted(byAny bool) bool {
+	return t.hurried.Load() > 0 || byAny && t.waiting.Load() > 0
+}
 
-// await takes the turn, unless it fails or gives an earlier answer instead. To look for one costs a reader its place in
-// the queue, so it does that only once a step hangs.
+// hurry is await for an act, which needs a few short turns. Each other reader lets it by once.
+func (t *turns[T, A]) hurry(ctx context.Context, takes fallback) (earlier A, instead bool, err error) {
+	t.hurried.Add(1)
+	defer t.hurried.Add(-1)
+	return t.queue(ctx, takes)
+}
+
+// await takes the turn, unless it fails or gives an earlier answer instead.
 func (t *turns[T, A]) await(ctx context.Context, takes fallback) (earlier A, instead bool, err error) {
+	if earlier, instead, err = t.queue(ctx, takes); instead || err != nil || !t.wanted(false) {
+		return earlier, instead, err
+	}
+	t.Unlock()
+	return t.queue(ctx, takes)
+}
+
+// queue looks for an earlier answer only once a step hangs, since that costs a reader its place.
+func (t *turns[T, A]) queue(ctx context.Context, takes fallback) (earlier A, instead bool, err error) {
 	t.waiting.Add(1)
 	defer t.waiting.Add(-1)
 	for !instead {

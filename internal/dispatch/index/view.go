@@ -22,6 +22,7 @@ type View struct {
 	departed []departure
 	status   floodlight.Status
 	now      second
+	gaveWay  int                   // see follower
 	guest    *guest                // nil for the node's owner
 	basis    uint32                // stands for the folder and the trusted keys, once a cursor has needed it
 	clocks   map[sender]reading    // the last of each station, once it is needed
@@ -38,7 +39,7 @@ func (x *Index) Reader(status floodlight.Status) call.Reader {
 }
 
 // view ends the turn that its caller has taken.
-func (x *Index) view(passing bool) (*View, error) {
+func (x *Index) view(need need) (*View, error) {
 	defer x.calls.Unlock()
 	status, err := x.begin()
 	if err != nil {
@@ -57,7 +58,8 @@ func (x *Index) view(passing bool) (*View, error) {
 		x.calls.tables, c.departed, c.folder.history, c.viewed = c, nil, &c.follower, secondOf(now)
 		c.folder.forget()
 	}
-	c.folder.reader, c.passing = reader, passing
+	c.folder.reader, c.passing = reader, need != needAll && x.readingAll.Load() > 0
+	c.need, c.needed = need, c.need
 	if err := c.beginKeyring(); err != nil {
 		return nil, err
 	}
@@ -78,7 +80,7 @@ func (x *Index) view(passing bool) (*View, error) {
 	c.viewed = secondOf(now)
 	x.roster.Store(c.progress.roster)
 	x.keyring.Store(c.progress.keyring)
-	return &View{shown: &x.shown, tables: c, tx: c.set.Begin(), folder: c.folder, progress: c.progress, departed: c.departed, status: status, now: secondOf(now)}, nil
+	return &View{shown: &x.shown, tables: c, tx: c.set.Begin(), folder: c.folder, progress: c.progress, departed: c.departed, status: status, now: secondOf(now), gaveWay: c.gaveWay}, nil
 }
 
 // guardCalls keeps the tables as they are for other readers, while a step may hang.

@@ -28,7 +28,7 @@ const (
 
 // readSoFar is readCalls for a screen, which would sooner have the latest calls now than all of them later.
 func (s *server) readSoFar(ctx context.Context, read func(*index.View)) error {
-	return s.inRoom(ctx, s.screens, func() error { return s.calls.Read(inRole(ctx, read)) })
+	return s.inRoom(ctx, s.screens, func() error { return s.calls.ReadLatest(inRole(ctx, read)) })
 }
 
 // withNotices gives a reader of the calls all the notices too.

@@ -122,7 +122,7 @@ func (s *server) serveBoard(w http.ResponseWriter, r *http.Request) {
 	req.county = s.index.County()
 	official, reading, err := s.index.NoticesSoFar()
 	if err == nil {
-		err = s.index.Read(func(v *index.View) { b = newBoard(s.node, v, official, req) })
+		err = s.index.ReadLatest(func(v *index.View) { b = newBoard(s.node, v, official, req) })
 	}
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
