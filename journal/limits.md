@@ -19,7 +19,7 @@ These are the reasons. [The manual](../docs/limits.md) says what to do about eac
 | A check-in has no warning after her SOS from another shelter, under another name or none. | [The call shares nothing with it](bugs/safe-beside-her-sos.md), and is the same as a stranger's. | `TestARelativeIsToldThatANamelessSOSFromElsewhereWouldNotShow` |
 | A node that cannot read a call's sealed name lists a check-in under that name from another phone with no warning. | [Anyone can check in under any name, so the warning would tell him who has called](design/sealed.md#a-check-in-beside-a-sealed-name). | `TestKnownBugShelterListsACallerWithASealedNameAsSafe` |
 | `sos_kept_since` counts a message from a clock that is far ahead by its arrival. | [One phone could make all say that they keep nothing](bugs/kept-since-too-early.md). | `TestAMessageFromAClockFarAheadCountsByItsArrival` |
-| A wiped station that is named again is listed twice. | [Its old key is gone, and two shelters can have one name](bugs/station-listed-twice.md). | |
+| A wiped station that is named again is listed twice. | [Its old key is gone, and two shelters can have one name](bugs/station-listed-twice.md). | `TestAWipedStationAlarmsBesideItsNamesakeUntilADeskForgetsIt` |
 | While every read of a message hangs, the feed and the API's full lists wait. | [That message may change any call](bugs/hung-reader-holds-up-others.md). | `TestAReadThatHangsDuringIntakeHoldsUpOnlyThoseWhoNeedIt` |
 | A forgetful node may not fetch again what damage or a power cut took from a span that it has forgotten. | [Once it has given up a later message of that sender, its folder is the same as if it had handed the lost one over](bugs/recalled-then-lost.md). | |
 | If a caller's note and the close are both written by hand, or at nodes of an earlier release, the close stands. | [Neither says what its writer had read](bugs/close-over-callers-note.md). | `TestAPlainNoteUndoesNeitherHerOwnEndNorACloseOfAnEarlierRelease` |

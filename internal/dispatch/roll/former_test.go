@@ -6,6 +6,7 @@ import (
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
+	"floodlight.example/floodlight/internal/dispatch/index"
 )
 
 func (w *town) giveShelterAnotherKey() {
@@ -35,5 +36,32 @@ func TestAStationThatHasLeftItsKeyToACopyHidesNoSilenceOfThat(t *testing.T) {
 	w.talk(3*Period + time.Second)
 	if all := w.desk.stations(); len(all) != 2 || !all[0].Silent {
 		t.Errorf("the desk lists %+v", all)
+	}
+}
+
+// Anyone can give a station any name, so a namesake must not end an alarm.
+func TestAWipedStationAlarmsBesideItsNamesakeUntilADeskForgetsIt(t *testing.T) {
+	w := newTown(t)
+	w.talk(2 * Period)
+	old := w.shelter.Entries[0]
+	w.shelter.Node.Identity = w.node(3).Node.Identity
+	w.herald = NewHerald(w.shelter, w.shelter.index, w.herald.dir)
+	w.talk(3 * CalmPeriod)
+	all := w.desk.stations()
+	if len(all) != 2 || all[0].Name != all[1].Name || !all[0].Alarm || all[0].ID != floodlight.Fingerprint(old.Origin) || all[1].Alarm {
+		t.Fatalf("the desk lists %+v", all)
+	}
+	var last call.Post
+	w.check(w.desk.index.Read(func(v *index.View) {
+		for _, s := range v.Stations() {
+			if s.Message.Origin.Equal(old.Origin) {
+				last = s.Post
+			}
+		}
+	}))
+	_, err := w.desk.Send(t.Context(), floodlight.KindSOS, call.ComposeStrike(&last).Encode(), "")
+	w.check(err)
+	if all := w.desk.stations(); len(all) != 1 || all[0].Alarm {
+		t.Errorf("once it is forgotten, the desk lists %+v", all)
 	}
 }
