@@ -44,8 +44,11 @@ func TestAWipedStationAlarmsBesideItsNamesakeUntilADeskForgetsIt(t *testing.T) {
 	w := newTown(t)
 	w.talk(2 * Period)
 	old := w.shelter.Entries[0]
-	w.shelter.Node.Identity = w.node(3).Node.Identity
-	w.herald = NewHerald(w.shelter, w.shelter.index, w.herald.dir)
+	w.shelter = w.node(3)
+	w.shelter.heard, w.desk.heard = len(w.desk.Entries), 0
+	w.herald = NewHerald(w.shelter, w.shelter.index, t.TempDir())
+	w.check(w.herald.Set(t.Context(), Setting{Name: "School", Kind: Shelter}))
+	w.talk(0)
 	w.talk(3 * CalmPeriod)
 	all := w.desk.stations()
 	if len(all) != 2 || all[0].Name != all[1].Name || !all[0].Alarm || all[0].ID != floodlight.Fingerprint(old.Origin) || all[1].Alarm {
