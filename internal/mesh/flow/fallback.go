@@ -43,7 +43,7 @@ func (f *Flow) reviewOverrun() {
 		overrun.Put(s, overrun.Has(s) || f.Queue.Delays(s).Fresh > overrunAt && mark.On("overrun") ||
 			f.Queue.Delays(s).Backlog > oldOverrunAt && mark.On("overrun-by-backlog") && !f.deep())
 	}
-	if overrun &^= f.Tree.Bridges(); f.broadcast.Thrifty() { // no other link has more room, and pulls take some
+	if overrun &^= f.Tree.Bridges() | f.slowedByCPU(); f.broadcast.Thrifty() { // no other link has more room, and pulls take some
 		overrun = 0
 	}
 	f.Tree.Owe(overrun ^ f.overrun)
@@ -55,7 +55,7 @@ func (f *Flow) reviewOverrun() {
 func (f *Flow) reviewPulling() {
 	own := f.overrun != 0 && (f.broadcast.Copies()*f.freshShare >= relievedAt || f.oldRate > f.statusRate)
 	if own || f.thrifty || f.overrunPeers&f.broadcast.Eager() != 0 ||
-		max(f.timeToPull(), f.timeToPullAll(gossip.AnnouncedOld, f.oldRate)) > pullsLeft {
+		max(f.timeToPull(), f.timeToPullAll(gossip.AnnouncedOld, f.oldRate)) > pullsLeft && !f.inRounds {
 		f.pullingUntil = f.Now + pullingFor
 	}
 	if pulling := f.Now < f.pullingUntil; pulling != f.pulling {

@@ -66,6 +66,21 @@ func (f *Flow) gatherFor() time.Duration {
 	if (f.Now < f.timedUntil || f.Queue.Timing()) && mark.On("prompt-while-timed") {
 		return 0
 	}
+	var wait time.Duration
+	if f.inRounds {
+		wait = f.roundFor()
+	} else {
+		wait = f.waitByPlace()
+	}
+	if wait < leastGather {
+		return 0
+	} else if f.Queue.AwaitsRadio() {
+		return leastGather
+	}
+	return wait
+}
+
+func (f *Flow) waitByPlace() time.Duration {
 	fresh := leafGather
 	if !f.ShortOfCPU() {
 		fresh = min(time.Duration(f.Tree.SpareHops())*hopGather, leafGather)
@@ -77,11 +92,6 @@ func (f *Flow) gatherFor() time.Duration {
 			most = fresh
 		}
 		wait = min(wait, most/time.Duration(1+f.Tree.Height(k)))
-	}
-	if wait < leastGather {
-		return 0
-	} else if f.Queue.AwaitsRadio() {
-		return leastGather
 	}
 	return wait
 }

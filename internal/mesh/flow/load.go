@@ -19,6 +19,7 @@ const heavyAt = 0.05
 func (f *Flow) Load(load *tree.Load) {
 	load.Strained = f.peakShare > strainedAt && mark.On("strained") || f.Medium.Slow() && mark.On("slow-strained")
 	load.Heavy = f.Tree.Wide() && f.peakShare*f.Queue.Rate() > heavyAt*f.typicalRate
+	load.OneLane = f.inRounds && mark.On("one-lane")
 	load.Narrow = mark.Or("narrowest", f.narrow(), 0)
 	load.Price = time.Duration(f.priceWeight() * float64(f.Medium.Spacing()))
 	load.Toll += mark.Or("slow-toll", f.slowToll(), 0)

@@ -30,6 +30,8 @@ const (
 	starvedCredit, recovery = 0.007, 1500 * time.Millisecond
 	// That is for a tick that waits fullWait, on a machine that is full. The credit grows by the square as the wait falls, up to mostSpare times.
 	fullWait, mostSpare = 32 * time.Millisecond, 10
+	// Each second by which fresh messages are late divides that, up to mostYield times.
+	mostYield = 8
 	// It would learn too late that a wave is too much. So in a large cluster that is the most for any node whose timers wait someWait.
 	someWait = 100 * time.Microsecond
 	// In a large cluster, where the waits of many hops add up, it also leaves starvedSpacing between syncs.
@@ -74,13 +76,26 @@ func (f *Flow) affordable() float64 {
 	} else if f.starvedUntil == 0 {
 		return math.Inf(1)
 	}
+	if late := f.lateForCPU(); late > time.Second {
+		return starvedCredit / min(late.Seconds(), mostYield)
+	}
 	spare := mark.Or("credit-by-wait", max(float64(fullWait)/float64(max(f.wait, shortestAt)), 1), 1.0)
 	return starvedCredit * min(spare*spare, mostSpare) * math.Exp2(float64(max(f.Now-f.starvedUntil, 0))/float64(recovery))
 }
 
+// lateForCPU is the delay of fresh messages at a throttled node of a large cluster, and zero at any other.
+func (f *Flow) lateForCPU() time.Duration {
+	if f.inRounds && f.Throttled() && mark.On("fresh-first-when-throttled") {
+		return f.admission.FreshDelay()
+	}
+	return 0
+}
+
 // frameWait is how long a frame waits for a starved CPU. It comes when the CPU is busiest, and so waits longer than a tick.
 func (f *Flow) frameWait() time.Duration {
-	if !f.starved() {
+	if f.inRounds { // it also waits for the checks of whole rounds, so the node leaves the air to its neighbours to judge
+		return time.Second
+	} else if !f.starved() {
 		return 0
 	}
 	return 2 * f.wait

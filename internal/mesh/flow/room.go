@@ -23,6 +23,10 @@ const (
 	lastingMemory = 6 * time.Second
 	// It offers rateUsed of that, and stops reporting once that is spareTimes the traffic.
 	rateUsed, spareTimes = 0.9, 4
+	// In a large cluster a row of slow phones may bar the way, with no bridge among them. So any throttled relay counts that the
+	// tree stays on for fewDependants. It waits out a delay of borneForFew, which falls to borneForMany for manyDependants.
+	fewDependants, manyDependants = 8, 100
+	borneForFew, borneForMany     = 10 * time.Second, 5 * time.Second
 )
 
 type capacity struct {
@@ -34,10 +38,29 @@ type capacity struct {
 // pressed reports whether the node's CPU may be what holds messages up, and the mesh is to wait for it. As with a radio,
 // it waits for one under the least rate only where that is the only way. To refuse status does not help one that is busy with backlog.
 func (f *Flow) pressed() bool {
-	if f.lastingRate >= f.leastWaitedFor() {
+	if f.Tree.Wide() && mark.On("room-by-dependants") {
+		return f.Throttled() && (f.dependants() >= fewDependants || f.onlyWay())
+	} else if f.lastingRate >= f.leastWaitedFor() {
 		return f.outrun || f.starved()
 	}
 	return f.outrun && (f.onlyWay() || mark.Off("room-of-only-way")) && (!f.busyWithBacklog() || mark.Off("room-not-for-backlog"))
+}
+
+// dependants is how many phones the tree joins to the rest through the node.
+func (f *Flow) dependants() uint32 {
+	var all, most uint32
+	for s := range f.Tree.Branches().All() {
+		all, most = all+f.Tree.Beyond(s), max(most, f.Tree.Beyond(s))
+	}
+	return all - most
+}
+
+// borneDelay is how late messages may come before that counts as a queue.
+func (f *Flow) borneDelay() time.Duration {
+	if !f.Tree.Wide() {
+		return f.Tree.Phones().UsualWorst()
+	}
+	return borneForFew - (borneForFew-borneForMany)*time.Duration(min(f.dependants(), manyDependants))/manyDependants
 }
 
 // onlyWay reports whether some phones have no way round the node. In a large mesh, children that stay with a straggler may only have no better neighbour.
@@ -56,7 +79,7 @@ func (f *Flow) ProcessorRoom() float64 { return rateUsed * f.mostRate }
 
 // reportRoom tells admission of a processor that messages must wait for.
 func (f *Flow) reportRoom(elapsed time.Duration) {
-	queued := f.admission.FreshDelay() - f.Tree.Phones().UsualWorst()
+	queued := f.admission.FreshDelay() - f.borneDelay()
 	f.peakRate = max(f.peakRate*math.Exp(-elapsed.Seconds()/rateMemory.Seconds()), f.rate)
 	part.Smooth(&f.lastingRate, f.steadyShare*f.Queue.Rate(), elapsed.Seconds(), lastingMemory.Seconds())
 	grow := func(by time.Duration) { f.mostRate *= math.Exp(elapsed.Seconds() / by.Seconds()) }

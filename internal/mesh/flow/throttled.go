@@ -153,7 +153,7 @@ func (f *Flow) AskForGathering() {
 	for s := range f.Up().All() {
 		var apart time.Duration
 		switch {
-		case !f.Throttled():
+		case !f.Throttled() && f.Queue.Round() == 0:
 		case f.thrifty && !f.broadcast.Eager().Has(s):
 			apart = lazyApart
 		case f.thrifty && f.Leaf():
@@ -174,7 +174,7 @@ func (f *Flow) unwanted(s link.Slot) bool {
 	return f.slots[s].ownApart == lazyApart && mark.On("status-by-tree-alone")
 }
 
-// FramesApart is the time that a throttled neighbour wants between a link's pulses, or zero.
+// FramesApart is the time that a neighbour which is throttled, or has long rounds, wants between a link's pulses, or zero.
 func (f *Flow) FramesApart(s link.Slot) time.Duration { return f.slots[s].theirApart }
 
 // hopeless reports whether the status that a leaf is told of now will come too late. Until then, to be told costs it less than a search.
@@ -193,8 +193,11 @@ func (f *Flow) Defers(s link.Slot, key message.Key) bool {
 		f.Puller.Asked(key) == 0 && mark.On("deferred-status")
 }
 
-// TakesSOSAhead reports whether fresh SOS are to be taken before the other records that have come. A thrifty leaf has few of those.
-func (f *Flow) TakesSOSAhead() bool { return f.Throttled() && !f.thrifty && mark.On("sos-ahead") }
+// TakesSOSAhead reports whether fresh SOS are to be taken before the other records that have come. A thrifty leaf has few of those,
+// and one with long rounds takes all together, while it keeps up.
+func (f *Flow) TakesSOSAhead() bool {
+	return f.Throttled() && !f.thrifty && (f.Queue.Round() == 0 || f.Swamped()) && mark.On("sos-ahead")
+}
 
 // Behind is the links that have brought whole records which the node has yet to act on.
 func (f *Flow) Behind() link.Set { return f.behind }

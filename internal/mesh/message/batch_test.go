@@ -67,23 +67,27 @@ func TestCrookedSignaturesGoByTheFormat(t *testing.T) {
 }
 
 func TestABatchAcceptsJustWhatVerifyDoes(t *testing.T) {
-	acceptsWhatVerifyDoes(t, new(message.Batch), 0)
+	acceptsWhatVerifyDoes(t, new(message.Batch), 0, 70)
 }
 
 func TestABatchWithHelpersAcceptsJustWhatVerifyDoes(t *testing.T) {
 	asked := 0
-	if acceptsWhatVerifyDoes(t, &message.Batch{Helpers: func() int { asked++; return 3 }}, 68); asked == 0 {
+	if acceptsWhatVerifyDoes(t, &message.Batch{Helpers: func() int { asked++; return 3 }}, 68, 70); asked == 0 {
 		t.Error("no helper was asked for")
 	}
 }
 
-func acceptsWhatVerifyDoes(t *testing.T, batch *message.Batch, least int) {
+func TestALargeBatchAcceptsJustWhatVerifyDoes(t *testing.T) {
+	acceptsWhatVerifyDoes(t, new(message.Batch), 130, 140)
+}
+
+func acceptsWhatVerifyDoes(t *testing.T, batch *message.Batch, least, most int) {
 	rapid.Check(t, func(t *rapid.T) {
-		raws := make([][]byte, rapid.IntRange(least, 70).Draw(t, "count"))
+		raws := make([][]byte, rapid.IntRange(least, most).Draw(t, "count"))
 		for i := range raws {
 			raws[i] = numbered(t, i%50)
 		}
-		for _, i := range rapid.SliceOfN(rapid.IntRange(0, 70), 0, 3).Draw(t, "odd ones") {
+		for _, i := range rapid.SliceOfN(rapid.IntRange(0, most), 0, 3).Draw(t, "odd ones") {
 			secret, torsion := rapid.Uint64Range(0, 3), rapid.IntRange(0, 7)
 			switch {
 			case i >= len(raws):
@@ -153,7 +157,7 @@ func TestABatchStaysRightAndSmallAmongManyOrigins(t *testing.T) {
 func BenchmarkBatch(b *testing.B) {
 	for _, origins := range []int{1, 360, 4096} {
 		raws := fromOrigins(b, origins, 4096)
-		for _, size := range []int{1, 2, 4, 8, 32} {
+		for _, size := range []int{1, 2, 4, 8, 32, 64, 128, 256} {
 			b.Run(fmt.Sprintf("origins=%d/size=%d", origins, size), func(b *testing.B) {
 				var batch message.Batch
 				for at := 0; b.Loop(); at = (at + size) % len(raws) {

@@ -9,11 +9,18 @@ import (
 // takes the SOS out of turn, and works through the rest in slices. Probes are answered in their turn, so windows still hold.
 
 const (
-	// sliceBytes has about as many messages as are checked together.
-	sliceBytes = 14 << 10
+	// sliceBytes has enough messages for most of the gain of checking them together, and roundSliceBytes for all.
+	sliceBytes, roundSliceBytes = 14 << 10, 64 << 10
 	// mostBehind bounds the bytes of a link that wait for a slice.
 	mostBehind = 256 << 10
 )
+
+func (n *Node) slice() int {
+	if n.flow.InRounds() && !n.flow.Swamped() {
+		return roundSliceBytes
+	}
+	return sliceBytes
+}
 
 // putBehind adds a frame to what waits. more says that another has come already.
 func (n *Node) putBehind(s link.Slot, frame []byte, more bool) {
@@ -28,7 +35,7 @@ func (n *Node) putBehind(s link.Slot, frame []byte, more bool) {
 	case waiting >= mostBehind:
 		n.readSlice(s, waiting)
 	case more:
-	case waiting <= sliceBytes && n.flow.Behind() == link.Only(s): // there is little to pass
+	case waiting <= n.slice() && n.flow.Behind() == link.Only(s): // there is little to pass
 		n.readSlice(s, waiting)
 	default:
 		seen, err := n.broadcast.TakeSOS(s, *l.unread, l.seen)
@@ -50,7 +57,7 @@ func (n *Node) readsOn() bool {
 func (n *Node) readBehind() {
 	for s := range n.flow.Behind().All() {
 		if n.flow.Behind().Has(s) { // one link's records may end another
-			n.readSlice(s, sliceBytes)
+			n.readSlice(s, n.slice())
 		}
 	}
 }

@@ -157,6 +157,9 @@ func (q *Queue) idleLines() bool {
 // fitForTrains is those of some links that can show the radio's rate. A line can only if the node has no other.
 func (q *Queue) fitForTrains(links link.Set) link.Set {
 	links &^= q.elsewhere
+	if q.rate >= q.nominal() { // the rounds at either end would pass for a slower radio
+		links = links.Where(func(s link.Slot) bool { return q.leeway(s) <= throttledTrip })
+	}
 	wide := links.Where(func(s link.Slot) bool { return !q.Path(s).Line() })
 	return cmp.Or(wide, links).Where(func(s link.Slot) bool { return !q.Path(s).Surveying() })
 }

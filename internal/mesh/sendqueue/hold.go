@@ -13,6 +13,8 @@ type holding struct {
 	batched   link.Set
 	gathering bool
 
+	round, roundsTrip time.Duration // see SetRounds
+
 	held link.Set // links with such records, which are in Queue.unsent only if they have others too
 }
 
@@ -24,6 +26,13 @@ func (q *Queue) SetGathering(on bool) { q.gathering = on }
 
 // Gathering is what was last set.
 func (q *Queue) Gathering() bool { return q.gathering }
+
+// SetRounds gives the time between two reads, if the neighbours have to allow for that, and otherwise zero.
+// trip is what rounds may add to a link's round trip in this cluster.
+func (q *Queue) SetRounds(round, trip time.Duration) { q.round, q.roundsTrip = round, trip }
+
+// Round is what was last set.
+func (q *Queue) Round() time.Duration { return q.round }
 
 // AwaitsRadio reports whether some messages may be waiting only for the radio to say that it has room.
 func (q *Queue) AwaitsRadio() bool {

@@ -24,10 +24,10 @@ func (q *Queue) Throttled() bool { return q.throttled }
 // SetThrottledPeers names the links whose neighbours are.
 func (q *Queue) SetThrottledPeers(links link.Set) { q.throttledPeers = links }
 
-// leeway is the part of a link's round trip that is no queue, since one of its ends is throttled.
+// leeway is the part of a link's round trip that is no queue, since one of its ends is throttled or works in rounds.
 func (q *Queue) leeway(slot link.Slot) time.Duration {
-	if (q.throttled || q.throttledPeers.Has(slot)) && mark.On("throttled-window") {
-		return throttledTrip
+	if (q.throttled || q.round > 0 || q.throttledPeers.Has(slot)) && mark.On("throttled-window") {
+		return throttledTrip + q.roundsTrip
 	}
 	return 0
 }
