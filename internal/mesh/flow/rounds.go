@@ -6,6 +6,7 @@ import (
 
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/tree"
+	"floodlight.example/floodlight/internal/mesh/wire"
 	"floodlight.example/floodlight/internal/support/mark"
 )
 
@@ -22,6 +23,8 @@ const (
 	// A leaf's round is leafRound. That of a node h hops above its farthest leaf is (1+h) to the roundPower times shorter,
 	// so all those of a way down add up to about two leaves'.
 	leafRound, roundPower = 600 * time.Millisecond, 1.5
+	// One with long rounds asks for pulses roundsApart, by which its neighbours know that.
+	roundsApart = 2 * wire.GatherStep
 	// A round has no more messages than one hand-over takes.
 	mostInRound = 240
 	// Rounds end the shortage that began them, and the side lanes are dear to remake. So they go on for roundsFor.
@@ -42,20 +45,17 @@ func (f *Flow) InRounds() bool { return f.inRounds }
 
 // reviewRounds runs at a tick, before the node promises to be heard.
 func (f *Flow) reviewRounds() {
-	if f.ShortOfCPU() {
+	if f.ShortOfCPU() && f.Tree.Wide() { // they outlast a split, which a shortage may itself cause
 		f.roundsUntil = f.Now + roundsFor
 	}
-	f.inRounds = f.mayGather && f.Tree.Wide() && f.Now < f.roundsUntil && !f.Medium.Crowded() &&
+	f.inRounds = f.mayGather && f.Now < f.roundsUntil && !f.Medium.Crowded() &&
 		f.lastingRate < oneLaneShare*f.typicalRate && mark.On("rounds")
-	var round, trip time.Duration
+	var round time.Duration
 	if f.inRounds && !f.pulling && f.rate >= gatherRate && f.roundByPlace() > leafGather {
 		round = f.roundByPlace()
 	}
-	if f.Tree.Wide() && mark.On("rounds-window") {
-		trip = 2 * leafRound
-	}
 	f.Changed = f.Changed || round != f.Queue.Round()
-	f.Queue.SetRounds(round, trip)
+	f.Queue.SetRounds(round, f.Up().Where(func(s link.Slot) bool { return f.FramesApart(s) == roundsApart }))
 }
 
 func (f *Flow) roundByPlace() time.Duration {
@@ -88,7 +88,7 @@ func (f *Flow) Swamped() bool {
 // slowedByCPU is the links of a large cluster whose queues are for want of CPU at one end, and not of airtime.
 func (f *Flow) slowedByCPU() link.Set {
 	switch {
-	case !f.Tree.Wide() || mark.Off("no-pulling-for-cpu"):
+	case !f.Tree.Wide() && !f.inRounds || mark.Off("no-pulling-for-cpu"):
 		return 0
 	case f.inRounds:
 		return f.Up()

@@ -153,7 +153,9 @@ func (f *Flow) AskForGathering() {
 	for s := range f.Up().All() {
 		var apart time.Duration
 		switch {
-		case !f.Throttled() && f.Queue.Round() == 0:
+		case f.Queue.Round() > 0 && !f.thrifty:
+			apart = roundsApart
+		case !f.Throttled():
 		case f.thrifty && !f.broadcast.Eager().Has(s):
 			apart = lazyApart
 		case f.thrifty && f.Leaf():

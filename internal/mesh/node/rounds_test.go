@@ -88,7 +88,7 @@ func TestSideLanesFollowTheMainOneAtANodeInRounds(t *testing.T) {
 func feedInRounds(t *testing.T, period time.Duration, rounds int) (behind int, told *adverts) {
 	r, parent := inLargeCluster(t)
 	child := r.child(1, 0)
-	child.askToGather(wire.GatherStep)
+	child.askToGather(2 * wire.GatherStep)
 	child.say(wire.TypePulse, []byte{wire.Pulse(link.MaxGap)})
 	r.run(time.Second)
 	told = child.watch()

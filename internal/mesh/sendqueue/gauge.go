@@ -158,7 +158,7 @@ func (q *Queue) idleLines() bool {
 func (q *Queue) fitForTrains(links link.Set) link.Set {
 	links &^= q.elsewhere
 	if q.rate >= q.nominal() { // the rounds at either end would pass for a slower radio
-		links = links.Where(func(s link.Slot) bool { return q.leeway(s) <= throttledTrip })
+		links = links.Where(func(s link.Slot) bool { return q.leeway(s) != roundsTrip })
 	}
 	wide := links.Where(func(s link.Slot) bool { return !q.Path(s).Line() })
 	return cmp.Or(wide, links).Where(func(s link.Slot) bool { return !q.Path(s).Surveying() })

@@ -13,7 +13,8 @@ type holding struct {
 	batched   link.Set
 	gathering bool
 
-	round, roundsTrip time.Duration // see SetRounds
+	round      time.Duration // see SetRounds
+	roundPeers link.Set
 
 	held link.Set // links with such records, which are in Queue.unsent only if they have others too
 }
@@ -28,8 +29,8 @@ func (q *Queue) SetGathering(on bool) { q.gathering = on }
 func (q *Queue) Gathering() bool { return q.gathering }
 
 // SetRounds gives the time between two reads, if the neighbours have to allow for that, and otherwise zero.
-// trip is what rounds may add to a link's round trip in this cluster.
-func (q *Queue) SetRounds(round, trip time.Duration) { q.round, q.roundsTrip = round, trip }
+// peers are those that have such rounds themselves.
+func (q *Queue) SetRounds(round time.Duration, peers link.Set) { q.round, q.roundPeers = round, peers }
 
 // Round is what was last set.
 func (q *Queue) Round() time.Duration { return q.round }

@@ -8,7 +8,8 @@ import (
 )
 
 // throttledTrip is what the stops of a throttled node may add to a round trip. A smaller window would not cure them.
-const throttledTrip = 700 * time.Millisecond
+// Long rounds at both ends make that roundsTrip. A trunk has none, and its heartbeats must not wait behind so much.
+const throttledTrip, roundsTrip = 700 * time.Millisecond, 1900 * time.Millisecond
 
 type throttling struct {
 	throttledPeers link.Set
@@ -26,8 +27,11 @@ func (q *Queue) SetThrottledPeers(links link.Set) { q.throttledPeers = links }
 
 // leeway is the part of a link's round trip that is no queue, since one of its ends is throttled or works in rounds.
 func (q *Queue) leeway(slot link.Slot) time.Duration {
-	if (q.throttled || q.round > 0 || q.throttledPeers.Has(slot)) && mark.On("throttled-window") {
-		return throttledTrip + q.roundsTrip
+	if (q.round > 0 || q.roundPeers.Has(slot)) && mark.On("rounds-window") {
+		return roundsTrip
+	}
+	if (q.throttled || q.throttledPeers.Has(slot)) && mark.On("throttled-window") {
+		return throttledTrip
 	}
 	return 0
 }
