@@ -131,6 +131,7 @@ func (n *Node) maintain(now time.Duration) {
 		n.lookAtBattery(now)
 		n.logOtherVersion(now)
 		n.logProcessor()
+		n.logRefusals(now)
 	}
 	if short := n.core.ShortOfCPU(); short != n.shortOfCPU {
 		n.shortOfCPU = short

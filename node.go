@@ -89,6 +89,7 @@ type Node struct {
 	shortOfCPU   bool
 	throttled    bool // as was last logged
 	narrow       bool // likewise
+	refusals     refusalLog
 	lastTicket   uint64
 	turns        turns
 	dates        dates

@@ -59,6 +59,7 @@ func (n *Node) SendLimited(ctx context.Context, kind Kind, body []byte, idempote
 		id, err = n.trySend(ctx, kind, body, idempotencyKey, limits)
 		return err
 	})
+	n.noteRefusal(err)
 	return id, err
 }
 

@@ -51,7 +51,7 @@ func conclude(options Options, homes []int, journals []fleet.Journal) (*Outcome,
 			figures = append(figures, *h.figures)
 		}
 	}
-	for _, note := range slices.Concat(paceNotes(figures), abridge(notes), abridge(outcome.Troubles)) {
+	for _, note := range slices.Concat(paceNotes(figures), refusalNotes(figures), abridge(notes), abridge(outcome.Troubles)) {
 		recorder.Note(note)
 	}
 	text, err := json.MarshalIndent(figures, "", "  ")

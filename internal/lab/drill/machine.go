@@ -286,6 +286,7 @@ func (m *machine) finish() {
 	m.noteAirtime()
 	m.killAll()
 	_ = m.eachPhone(func(p *phone) error {
+		m.meter.readLog(p.number, m.rig.Log(p.number))
 		if err := p.noteHeld(); err != nil {
 			m.trouble(fmt.Errorf("reading the disk of phone %d: %w", p.number, err))
 		}

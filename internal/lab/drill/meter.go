@@ -42,6 +42,9 @@ type Figures struct {
 	FailedHandOvers      int     `json:"failed_hand_overs"`
 	FirstHandOverFailure string  `json:"first_hand_over_failure,omitempty"`
 
+	Refusals     map[string]int `json:"refusals,omitempty"`      // of status, by cause
+	NarrowPhones []int          `json:"narrow_phones,omitempty"` // that reported the room of their processors
+
 	Samples []timesheet.Sample `json:"samples"`
 }
 

@@ -106,10 +106,15 @@ func (n *Node) listen(lines *bufio.Scanner) {
 	}
 }
 
+// Log is all that a phone's nodes have logged.
+func (r *Rig) Log(phone int) string {
+	log, _ := os.ReadFile(r.path(phone, ".log")) // one that never ran has none
+	return string(log)
+}
+
 func (r *Rig) lastWords(phone int) string {
 	const mostBytes = 2000
-	log, _ := os.ReadFile(r.path(phone, ".log")) // the exit status stands without it
-	words := string(log)
+	words := r.Log(phone)
 	if at := strings.LastIndex(words, "panic: "); at >= 0 {
 		words = words[at:min(at+mostBytes, len(words))]
 	}
