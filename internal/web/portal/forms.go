@@ -67,7 +67,7 @@ func (v *visit) sendSOS() {
 	if v.Form.Life != "" {
 		doc.Danger = call.Life
 	}
-	newsText := doc.Text
+	news := call.Intent{Text: doc.Text}
 	// A form from before her call, sent again or from another tab, is no second call.
 	if v.Form.Call == "" && v.Form.Other == "" && v.field("exercise") == "" {
 		v.readBoard()
@@ -75,15 +75,15 @@ func (v *visit) sendSOS() {
 			v.finish(nil, "sos")
 			return
 		} else if open != nil {
-			v.Form.Call, newsText = open.ID, v.inWords(doc.Intent)
+			v.Form.Call, news = open.ID, v.inWords(doc.Intent)
 		}
 	}
 	var saved schema.Acted
 	var refusal *schema.Problem
 	old, notNews := floodlight.ParseID(v.Form.Call)
 	if notNews == nil {
-		news := schema.Act{Device: doc.Device, Intent: call.Intent{Act: call.Update, Text: newsText, Danger: doc.Danger}}
-		refusal = v.ask(v.r.Context(), http.MethodPost, "/v1/calls/"+old.String()+"/acts", v.Form.Key, news, &saved)
+		news.Act, news.Danger = call.Update, doc.Danger
+		refusal = v.ask(v.r.Context(), http.MethodPost, "/v1/calls/"+old.String()+"/acts", v.Form.Key, schema.Act{Device: doc.Device, Intent: news}, &saved)
 		doc.Continues = new(schema.ID(old))
 	}
 	// If that call can take no more, her words must reach the crews all the same.
@@ -99,15 +99,16 @@ func (v *visit) sendSOS() {
 	v.finish(refusal, "sos")
 }
 
-func (v *visit) inWords(said call.Intent) string {
-	lines := []string{said.Text}
-	if said.Name != "" {
-		lines = append(lines, v.Say.NameIs+": "+said.Name)
-	}
+// inWords gives a form's details as news. Her name stays private, as it is in a call.
+func (v *visit) inWords(said call.Intent) call.Intent {
+	news := call.Intent{Text: said.Text}
 	if said.People != 0 {
-		lines = append(lines, v.Say.People+": "+strconv.Itoa(said.People))
+		news.Text = strings.TrimSpace(news.Text + "\n" + v.Say.People + ": " + strconv.Itoa(said.People))
 	}
-	return strings.TrimSpace(strings.Join(lines, "\n"))
+	if said.Name != "" {
+		news.Private = v.Say.NameIs + ": " + said.Name
+	}
+	return news
 }
 
 func (v *visit) sendSafe() {

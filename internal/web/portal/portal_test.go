@@ -263,9 +263,25 @@ func TestFormFromBeforeHerCallAddsToIt(t *testing.T) {
 	form.follow("I am safe").submit("name", "Ann Lee")
 	form.submit("text", "Trapped", "name", "An")
 	home := form.submit("text", "Trapped upstairs", "name", "Ann", "people", "3")
-	home.has("Trapped upstairs\nName: Ann\nPeople: 3")
+	home.has("Trapped upstairs\nPeople: 3\nName: Ann")
 	if calls := p.calls(); len(calls) != 1 || strings.Contains(home.html, "listed as safe") {
 		t.Errorf("the desk has %+v, and her page is %s", calls, home.html)
+	}
+}
+
+func TestANameThatAFormAddsToHerCallIsSealed(t *testing.T) {
+	p := newPoint(t)
+	p.makeCountyKey()
+	form := p.open(Path)
+	form.submit("text", "Trapped")
+	form.submit("text", "Trapped upstairs", "name", "Ann Lee").has("Name: Ann Lee")
+	if calls := p.calls(); len(calls) != 1 || !strings.Contains(calls[0].Updates[0].Text, "Ann Lee") {
+		t.Errorf("the desk has %+v", calls)
+	}
+	for _, e := range must(p.node.History(floodlight.Start, floodlight.MaxPage)).Entries {
+		if strings.Contains(string(e.Body), "Ann Lee") {
+			t.Errorf("anyone can read %s", e.Body)
+		}
 	}
 }
 
