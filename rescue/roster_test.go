@@ -215,6 +215,28 @@ func TestAFalseCrewMovesNothingAndTheRealOneDoes(t *testing.T) {
 	})
 }
 
+func TestAFollowerOfUntakenCallsHearsWhenAGrantMakesAClaimCount(t *testing.T) {
+	inParish(t, func(p *parish) {
+		caller, boat := p.add(), p.add()
+		id := caller.sos("")
+		boat.say("", id, going)
+		var feed index.Feed
+		follow := func() (given int) {
+			p.desk.read(func(v *index.View) {
+				feed = v.Feed(index.Follower{At: feed.Next, Filter: index.Filter{Untaken: true}, Most: 9, Take: func(*index.Call) bool { given++; return true }})
+			})
+			return given
+		}
+		if follow() != 1 || len(feed.Left) != 0 {
+			p.t.Fatalf("a neighbour has taken the call: %+v", feed)
+		}
+		p.desk.enrol(boat, act.Enrolment{Name: "Boat 7"})
+		if follow(); !slices.Contains(feed.Left, id) {
+			p.t.Errorf("the follower still has the call as not taken: %+v", feed)
+		}
+	})
+}
+
 func TestADesksAssignmentVouchesForANeighbourOnThatCallAlone(t *testing.T) {
 	inParish(t, func(p *parish) {
 		caller, neighbour := p.add(), p.add()

@@ -125,7 +125,7 @@ func (f *feeding) lapses() (more bool) {
 		if given[l.changed] || l.changed >= f.At.From {
 			continue
 		}
-		if r := rowAt(f.tx, l.changed); (rewound || len(lost) > 0 && !r.open() || f.Filter.admits(r, f.now)) && f.Filter.mayAdmit(r) && f.mentions(r, f.terms) {
+		if r := rowAt(f.tx, l.changed); (rewound || len(lost) > 0 || f.Filter.admits(r, f.now)) && f.Filter.mayAdmit(r) && f.mentions(r, f.terms) {
 			f.At.lapse, given[l.changed] = lapse{l.when, l.changed + 1}, true
 			if !f.addAgain(r) {
 				return false
