@@ -36,7 +36,7 @@ func (g *Gateway) progressed(p *piece) {
 }
 
 func (g *Gateway) catchingUp() bool {
-	return g.now-g.historyAt < recentFor/2 || g.now-g.backAt < recentFor
+	return g.now-g.historyAt < lately/2 || g.now-g.backAt < lately
 }
 
 // listened notes any packet.
@@ -49,7 +49,7 @@ func (g *Gateway) listened() {
 
 // missedWhileAway reports whether the neighbours probably got a piece of this birth long before this gateway.
 func (g *Gateway) missedWhileAway(born time.Duration) bool {
-	return born < g.backAt && (g.now-g.backAt < 2*recentFor || g.outnumbered() && g.catchingUp())
+	return born < g.backAt && (g.now-g.backAt < 2*lately || g.outnumbered() && g.catchingUp())
 }
 
 // returned reports whether a neighbour has started anew, well after this gateway. It may have old calls that are news to the county.
@@ -72,10 +72,10 @@ func (g *Gateway) source() (best int, atWork bool) {
 	best = none
 	var most float64
 	for _, e := range g.around(self) {
-		if p := &g.peers[e.to]; p.patience > 0 && (p.ahead() || g.isLoose(p.fragment)) {
+		if p := &g.peers[e.to]; p.patience > 0 && g.spent(e.to) < 1 && (p.ahead() || g.isLoose(p.fragment)) {
 			// Each asking in vain goes to another, since not all have all.
 			chance := float64(mix(uint64(p.id)+uint64(g.askedAt))%100) / 100
-			score := float64(e.quality) * (1 + 0.15*chance*g.vain)
+			score := float64(e.quality) * (1 + 0.15*chance*g.vain) * math.Pow(spentHeir, g.spent(e.to))
 			if atWork = atWork || g.hasMore(e.to); score > most {
 				best, most = e.to, score
 			}
@@ -85,7 +85,7 @@ func (g *Gateway) source() (best int, atWork bool) {
 }
 
 func (g *Gateway) planSurvey() {
-	every := surveyEvery
+	every := surveyEvery * math.Pow(g.fragments, surveyByFragments)
 	if g.catchingUp() {
 		every *= catchUpShare
 	}
@@ -94,11 +94,13 @@ func (g *Gateway) planSurvey() {
 
 // askDue waits longer after each asking in vain, so that a difference which cannot be mended costs little.
 func (g *Gateway) askDue() time.Duration {
-	const growth, mostGrowths = 1.75, 8
+	const growth, mostGrowths = 1.75, 13
 	source, atWork := g.source()
 	if source != none && !g.behind {
 		g.waitFrom, g.surveyed = g.now, false
-		g.planSurvey()
+		if g.planSurvey(); g.ignoredAt > g.askedAt { // those askings were for a rift
+			g.vain = 0
+		}
 	}
 	if g.behind = source != none; !g.behind {
 		return never
@@ -113,7 +115,8 @@ func (g *Gateway) askDue() time.Duration {
 	if g.vain > 0 {
 		wait += askAgainAfter * math.Pow(growth, min(g.vain-1, mostGrowths))
 	}
-	wait *= math.Pow(float64(len(g.around(self)))/usualNeighbours, askByNeighbours) * math.Pow(oldLackAsk, min(float64(g.oldestShut())/float64(g.span(100)), 1.5))
+	wait *= math.Pow(g.company(), askByNeighbours) * math.Pow(oldLackAsk, min(float64(g.oldestShut())/float64(g.span(100)), 1.5))
+	wait *= g.fragments * math.Pow(leadAsk, g.lead(source))
 	due := g.waitFrom + g.span(wait*g.calmly(calmAsk)*math.Pow(g.rivalry(), askByRivalry))
 	if g.vain <= hopeful {
 		due = min(due, g.surveyAt)
@@ -126,7 +129,7 @@ func (g *Gateway) askDue() time.Duration {
 func (g *Gateway) mustSurvey() bool { return g.behind && g.now >= g.surveyAt && g.vain <= hopeful }
 
 func (g *Gateway) addAsking(p *packet, source int) {
-	old := g.vain >= 1.3 || g.outnumbered() || g.catchingUp() || g.now >= g.surveyAt || g.returned(source) && g.now-g.peers[source].backAt < recentFor
+	old := g.vain >= 1.3 || g.outnumbered() || g.catchingUp() || g.now >= g.surveyAt || g.returned(source) && g.now-g.peers[source].backAt < lately
 	// A survey that cannot hold all history takes turns with the plain digest.
 	if g.surveyed = old && (!g.surveyed || g.surveysAll() || g.found); g.surveyed {
 		g.addSurvey(p)

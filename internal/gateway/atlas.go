@@ -69,6 +69,7 @@ type peer struct {
 	toldLinks    bool
 	fragment     *piece // the last that it sent of a message that was not whole here
 	slighted     int    // packets that this gateway has sent since it heard or named that one
+	spells
 	standing
 }
 
@@ -105,20 +106,19 @@ func (a *atlas) stalest(but int) int {
 }
 
 // meet learns what it can of a packet's sender, and returns its place.
-func (g *Gateway) meet(p *packet) int {
-	const memory = 0.97
+func (g *Gateway) meet(p *packet, airtime time.Duration) int {
+	const memory, jamMemory = 0.97, 0.85
 	from := g.find(p.sender, self)
 	sender := &g.peers[from]
 	missed := float64((p.serial - sender.serial - 1) % serials)
 	if sender.sent == 0 && g.said[from][self] == 0 || p.newcomer {
-		missed = 0
-	}
-	if sender.sent == 0 && g.said[from][self] == 0 || p.newcomer {
-		g.linksUntold = retellLinks
+		missed, g.linksUntold = 0, retellLinks
 	}
 	if p.newcomer {
-		sender.backAt = g.now
+		sender.backAt, g.known = g.now, nil // it may be able to mend a rift
 	}
+	g.overheard(from, airtime, missed)
+	g.jam += (min(missed, 2) - g.jam) * (1 - jamMemory)
 	sender.got, sender.sent = sender.got*memory+1, sender.sent*memory+1+missed
 	sender.serial, sender.heardAt, sender.more, sender.slighted = p.serial, g.now, p.more, 0
 	g.rate(from)
@@ -128,6 +128,9 @@ func (g *Gateway) meet(p *packet) int {
 			if to := g.find(l.peer, from); to != from {
 				g.said[from][to] = float32(l.quality) / bestQuality
 			}
+		}
+		if g.said[from][self] == 0 { // so it has not heard this gateway's either
+			g.linksUntold = max(g.linksUntold, 1)
 		}
 	}
 	return from
@@ -187,18 +190,26 @@ func (a *atlas) chart(peer int) {
 	}
 }
 
-// hearers is the links of a peer that has just been heard. If nobody has told of any, they are guessed from how well
+// hearers is the links of a peer that has just been heard. Those that nobody has told of are guessed from how well
 // the neighbours hear each other. Otherwise a whole crowd would pass its packet on at once.
 func (a *atlas) hearers(peer int) []edge {
-	if peer == self || len(a.around(peer)) > 1 || a.peers[peer].toldLinks {
-		return a.around(peer)
+	if peer == self {
+		return a.around(self)
 	}
-	var guessed []edge
+	links, unknown := slices.Clip(a.around(peer)), len(a.around(peer)) <= 1 && !a.peers[peer].toldLinks
 	for _, e := range a.around(self) {
-		shared := float32((a.neighbours(e.to) & a.neighbours(self)).count()) / float32(len(a.around(self)))
-		guessed = append(guessed, edge{e.to, e.quality * shared})
+		if unknown {
+			links = append(links, edge{e.to, e.quality * a.shared(e.to)})
+		} else if e.to != peer && !a.peers[e.to].toldLinks && a.neighbours(peer)&(1<<e.to) == 0 {
+			links = append(links, edge{e.to, e.quality * a.shared(peer)})
+		}
 	}
-	return guessed
+	return links
+}
+
+// shared is the share of this gateway's neighbours that a peer hears too.
+func (a *atlas) shared(peer int) float32 {
+	return float32((a.neighbours(peer) & a.neighbours(self)).count()) / float32(max(len(a.around(self)), 1))
 }
 
 // rivalry is how many others could spoil this gateway's packets, as a share of the usual. A hidden one counts double.
@@ -210,6 +221,9 @@ func (a *atlas) rivalry() float64 {
 	hidden &^= a.neighbours(self) | 1<<self
 	return (float64(2*hidden.count()+len(a.around(self))) + 0.5) / (2*usualHidden + usualNeighbours)
 }
+
+// company is how many neighbours this gateway has, as a share of the usual.
+func (a *atlas) company() float64 { return float64(max(len(a.around(self)), 1)) / usualNeighbours }
 
 // exposure is, at the worst of the neighbours, how many it hears, and about how many groups those make that cannot hear each other.
 func (a *atlas) exposure() (most int, groups float64) {

@@ -72,12 +72,23 @@ func (b *belief) admitted(peer int, falseRate float32) {
 	b.shownBy |= 1 << peer
 }
 
+// able is the chance that a peer could send a piece, for which it needs the whole message.
+func (p *piece) able(peer int) float32 {
+	chance := float32(1)
+	for _, part := range p.of.pieces {
+		if part.belief != nil {
+			chance *= 1 - part.lack[peer]
+		}
+	}
+	return chance
+}
+
 // aired notes that a peer has sent some pieces in one packet, with others that are unknown here.
 // One who lacks several of them keeps the sum, and often opens it later.
 func (g *Gateway) aired(from int, pieces []*piece, unknown int) {
 	var before [mostMixed]float32
 	for _, e := range g.hearers(from) {
-		arrives := e.quality
+		arrives := e.quality * float32(airedOdds)
 		for range unknown {
 			arrives *= 0.85
 		}
@@ -95,7 +106,13 @@ func (g *Gateway) aired(from int, pieces []*piece, unknown int) {
 		}
 	}
 	for _, p := range pieces {
-		p.has(from)
+		if p.has(from); p.of != nil && from != self { // nobody sends a part of less than the whole
+			for _, part := range p.of.pieces {
+				if part.belief != nil {
+					part.has(from)
+				}
+			}
+		}
 		p.movedAt, p.airedAt, p.sent = g.now, g.now, p.sent || from == self
 	}
 }

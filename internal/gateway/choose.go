@@ -42,19 +42,35 @@ func (g *Gateway) unspoilt(receiver int, silent peerSet, each float64) float32 {
 	return float32(1 / (1 + each*g.busyness()*float64(exposed)))
 }
 
-func (g *Gateway) choose() (l load) {
-	const contested = 0.25
-	silent, risk, enough := g.neighbours(self), exposedRisk, leastGain*math.Pow(leastGainBusy, g.busyness())
-	if g.hasTurn() && g.inviter != self {
-		silent, risk, enough = silent|g.neighbours(g.inviter), invitedRisk, enough*leastGainInvited
-	}
-	var odds []float32
+// enough is the gain that is worth a packet now.
+func (g *Gateway) enough() float32 {
+	enough := leastGain * math.Pow(leastGainBusy, g.busyness()) * math.Pow(leastGainJam, g.jam*g.busyness()) *
+		math.Pow(leastGainScarce, g.scarcity()) * math.Pow(leastGainSpent, g.spent(self)) *
+		when(g.hasTurn() && g.inviter != self, leastGainInvited) * when(g.hasTurn() && g.inviter == self, leastGainOwn)
 	for _, e := range g.around(self) {
-		odds = append(odds, e.quality*g.unspoilt(e.to, silent, risk))
 		if p := &g.peers[e.to]; p.surplus > 1 && p.patience > 0 {
 			enough *= math.Pow(leastGainBehind, 1/float64(len(g.around(self))))
 		}
 	}
+	return float32(enough)
+}
+
+// odds is what each neighbour counts for, in the order of the links: the chance that it would get a packet now, and more if few others reach it.
+func (g *Gateway) odds() (odds []float32) {
+	silent, risk := g.neighbours(self), exposedRisk
+	if g.hasTurn() && g.inviter != self {
+		silent, risk = silent|g.neighbours(g.inviter), invitedRisk
+	}
+	for _, e := range g.around(self) {
+		lonely := math.Pow(usualNeighbours/float64(max(len(g.around(e.to)), 1)), oddsByEdge)
+		odds = append(odds, e.quality*g.unspoilt(e.to, silent, risk)*float32(lonely*when(g.justHeard(e.to), lastOdds)))
+	}
+	return odds
+}
+
+func (g *Gateway) choose() (l load) {
+	const contested = 0.25
+	enough, odds := g.enough(), g.odds()
 	for _, p := range g.live {
 		if p.of == nil || p.lacking&g.neighbours(self) == 0 {
 			continue
@@ -66,7 +82,8 @@ func (g *Gateway) choose() (l load) {
 		if l.pending = l.pending || reach >= contested; g.now < p.leftTill && reach < 1.5 {
 			continue
 		}
-		if o := g.offer(p, odds, g.deference(p, reach)); o.gain >= float32(enough) && o.sole >= float32(leastNeed) || o.sole >= float32(leastSole) {
+		o := g.offer(p, odds, g.deference(p, reach))
+		if o.gain*float32(when(p.sent, repeatGain)) >= enough && o.sole >= float32(leastNeed) || o.sole >= float32(leastSole) {
 			l.offers, l.pending = append(l.offers, o), true
 		} else {
 			l.extras = append(l.extras, o)
@@ -81,7 +98,8 @@ func (g *Gateway) choose() (l load) {
 // deference is how far to leave a piece to each peer: to one that has it and would reach more, while that one seems to be at work.
 func (g *Gateway) deference(p *piece, own float32) (to [mostPeers]float32) {
 	for i := self + 1; i < len(g.peers) && own > 0.25 && !p.owed; i++ {
-		if p.lack[i] > 0.9 {
+		able := p.able(i)
+		if able < 0.1 || g.spent(i) >= 1 {
 			continue
 		}
 		if better := (g.reach(i, p)/own - 1 - float32(betterBy)) * 7; better > 0 {
@@ -89,7 +107,7 @@ func (g *Gateway) deference(p *piece, own float32) (to [mostPeers]float32) {
 			if g.peers[i].more {
 				since = max(since, g.peers[i].heardAt)
 			}
-			to[i] = (1 - p.lack[i]) * min(better, 1) * float32(trust*math.Exp(-float64(g.now-since)/float64(g.span(trustFor))))
+			to[i] = able * min(better, 1) * float32(trust*math.Exp(-float64(g.now-since)/float64(g.span(trustFor))))
 		}
 	}
 	return to
@@ -176,7 +194,7 @@ func (g *Gateway) sendData(l load) {
 	}
 	p.payload, p.tier = sumOf(pieces), min(l.offers[0].tier, lastSentTier)
 	g.addRecent(p, g.span(usualSpan), usualBitsEach, pieces)
-	if g.linksUntold > 0 || g.now-g.toldAt > 10*time.Minute {
+	if g.linksUntold > 0 || g.now-g.toldAt > 15*time.Minute {
 		g.addLinks(p, true)
 	}
 	g.aired(self, pieces, 0)

@@ -57,6 +57,7 @@ type surveys struct {
 	surveyedAt           time.Duration
 	surveyFrom, surveyTo uint64 // of the last
 	found                bool   // history has come since
+	sweeps               int    // how many have reached the oldest
 }
 
 func (s *surveys) surveysAll() bool { return s.surveyFrom == 0 && s.surveyTo == lastPlace }
@@ -65,7 +66,7 @@ func (s *surveys) surveysAll() bool { return s.surveyFrom == 0 && s.surveyTo == 
 func (g *Gateway) addSurvey(p *packet) {
 	const bitsEach = 6
 	switch {
-	case g.now-g.surveyedAt > 4*recentFor:
+	case g.now-g.surveyedAt > 4*lately:
 		g.surveyTo = lastPlace
 	case !g.found:
 		g.surveyTo = (g.surveyFrom - 1) & lastPlace
@@ -78,6 +79,7 @@ func (g *Gateway) addSurvey(p *packet) {
 		p.digest.from = g.whole[start].place
 		start = g.rank(p.digest.from)
 	}
+	g.sweeps += int(flag(start == 0, 1))
 	g.surveyedAt, g.surveyFrom, g.found = g.now, p.digest.from, false
 	g.addFilter(p, slices.Concat(g.whole[start:end], loose), bitsEach)
 }

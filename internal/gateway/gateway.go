@@ -49,7 +49,7 @@ const (
 	Critical Urgency = iota // such as danger to life, and orders
 	Usual
 	Spare    // takes the room that is left
-	Fleeting // like Spare, but only while it is news: it is then forgotten, and nobody catches up on it
+	Fleeting // like Spare, but only for eight minutes: it is then forgotten, and nobody catches up on it
 	StayHome // does not cross
 )
 
@@ -98,6 +98,8 @@ type Gateway struct {
 	now     time.Duration
 	started time.Duration
 	turn    time.Duration // a typical packet, with the modem's wait: the unit of most timing
+	// fragments is about how many packets a typical call takes.
+	fragments float64
 
 	stock
 	atlas
@@ -105,6 +107,7 @@ type Gateway struct {
 	turns
 	asking
 	surveys
+	rifts
 	greeting
 }
 
@@ -121,6 +124,7 @@ func New(now time.Duration, cfg Config) *Gateway {
 		surveys: surveys{surveyedAt: longAgo},
 	}
 	g.draw, g.luck = g.random.Float64(), g.random.Float64()
+	g.fragments = max(typicalBytes/float64(cfg.Channel.PacketBytes), 1)
 	g.planGreeting()
 	return g
 }
@@ -142,9 +146,15 @@ func (g *Gateway) Offer(now time.Duration, m *message.Message, age time.Duration
 	if rank := g.host.Rank(m); rank.Urgency < StayHome {
 		g.keep(m, rank, born)
 	}
+	if g.greeted == 0 && g.now < g.started+g.turn { // it has run before, so it need not leave room for all the others to start
+		g.greetAt = min(g.greetAt, g.started+g.span(g.luck))
+	}
+	if len(g.whole) > mostHistory+mostHistory/16 { // while the host offers a long history
+		g.trim()
+	}
 }
 
-// Holds reports whether a message has been offered or taken, and does not stay at home.
+// Holds reports whether a message has been offered or taken, and neither stays at home nor has been forgotten.
 func (g *Gateway) Holds(key message.Key) bool { return g.held[key] != nil }
 
 // Rerank changes the urgency of a message that it Holds, as when a call has ended. It is at most Spare.
@@ -165,8 +175,9 @@ func (g *Gateway) Hear(now time.Duration, raw []byte) uint16 {
 		g.peers[self].id, g.linksUntold = idOf(g.random.Uint64()), retellLinks
 	}
 	g.listened()
-	from, airtime := g.meet(p), g.channel.Airtime(len(raw))
-	had := len(g.pieces)
+	g.askedInVain = false
+	airtime := g.channel.Airtime(len(raw))
+	from, had := g.meet(p, airtime), len(g.pieces)
 	carried := g.unpack(from, p, now-airtime)
 	if g.heardNews = len(g.pieces) > had; p.digest != nil {
 		g.read(from, p, now-airtime, carried)

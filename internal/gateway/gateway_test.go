@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"crypto/ed25519"
+	"encoding/binary"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -168,6 +169,67 @@ func TestRelayServesBothSidesWithOnePacket(t *testing.T) {
 	}
 }
 
+// summary is the digest of a gateway that has some messages of one piece, and has had none lately.
+func summary(all ...*message.Message) *digest {
+	d := &digest{count: len(all)}
+	for _, m := range all {
+		d.sum ^= (&piece{hash: hashOf(m.Raw)}).term()
+	}
+	return d
+}
+
+// heirs lists whom it has given the turn.
+func (l *lone) heirs() (all []id) {
+	for _, raw := range l.sent {
+		if p, _ := parse(raw); p.next != nobody {
+			all = append(all, p.next)
+		}
+	}
+	return all
+}
+
+func TestItDoesNotAskForWhatHasComeAnotherWay(t *testing.T) {
+	l, m := newLone(t, 1), signed(t, 1, 60)
+	l.run(5 * time.Minute)
+	l.Hear(l.clock, (&packet{sender: 7, digest: summary(m)}).encode())
+	l.clock += time.Minute
+	l.Offer(l.clock, m, 0) // which it takes for newer than that digest
+	l.sent = nil
+	if l.run(10 * time.Minute); l.peers[1].ahead() || len(l.heirs()) > 1 {
+		t.Errorf("it has turned to %v", l.heirs())
+	}
+}
+
+func TestOneWhoAsksInVainIsTold(t *testing.T) {
+	l, m := newLone(t, 1), signed(t, 1, 60)
+	l.Offer(0, m, History)
+	l.run(5 * time.Minute)
+	l.Hear(l.clock, (&packet{sender: 7, next: l.peers[self].id, digest: summary(m)}).encode())
+	l.sent = nil
+	if l.run(10 * time.Second); len(l.sent) != 1 {
+		t.Errorf("it sent %d packets", len(l.sent))
+	}
+}
+
+func TestNeighbourIsNotAskedWhileItsDutyIsSpent(t *testing.T) {
+	l := newLone(t, 0.01)
+	l.run(20 * time.Minute)
+	var all []*message.Message
+	for i := range 4 {
+		all = append(all, signed(t, i, 90))
+	}
+	for i := range 3 {
+		l.clock += 2 * time.Second
+		l.Hear(l.clock, loaded(packet{sender: 7, serial: byte(i), digest: summary(all...)}, all[i].Raw))
+	}
+	if l.run(9 * time.Minute); len(l.heirs()) > 0 {
+		t.Error("it asked one that could not answer")
+	}
+	if l.run(4 * time.Minute); len(l.heirs()) == 0 {
+		t.Error("it never asked")
+	}
+}
+
 func TestForgedFragmentGivesWayToTheTrueOneAndIsNeverSent(t *testing.T) {
 	l, m := newLone(t, 1), signed(t, 1, 600)
 	pieces := l.cut(m)
@@ -222,6 +284,42 @@ func TestRubbishTakesBoundedMemory(t *testing.T) {
 	}
 	if len(l.pieces) > mostLoose || len(l.live) > mostLoose || len(l.mixes) > mostMixtures || len(l.peers) > mostPeers {
 		t.Errorf("it keeps %d pieces, %d mixtures and %d peers", len(l.pieces), len(l.mixes), len(l.peers))
+	}
+}
+
+func TestHistoryIsBoundedAndTheSameInAnyOrder(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	forms := [][]byte{signed(t, 1, 20).Raw, signed(t, 1, 300).Raw}
+	var all []*message.Message
+	for i := range uint32(mostHistory) { // a gateway takes its own node's signatures on trust
+		raw := bytes.Clone(forms[flag(i%4 == 0, 1)])
+		binary.BigEndian.PutUint32(raw[1:], 1000+i/50)
+		binary.BigEndian.PutUint32(raw[bodyAt-4:], i)
+		binary.BigEndian.PutUint32(raw[len(raw)-4:], i)
+		m, err := message.Parse(raw)
+		if err != nil {
+			t.Fatal(err)
+		}
+		all = append(all, m)
+	}
+	one, other, misdated := newLone(t, 1), newLone(t, 1), signed(t, 2, 20)
+	for _, l := range []*lone{one, other} {
+		for _, m := range all {
+			l.Offer(0, m, History)
+		}
+		l.hear(misdated.Raw)
+		if l.run(time.Minute); !l.Holds(misdated.Key) {
+			t.Error("it has forgotten news")
+		}
+		l.run(2 * recentFor)
+		if pieces := len(l.pieces); pieces < mostHistory || pieces > mostHistory+50 || len(l.whole) != pieces || len(l.held) > pieces || l.Holds(misdated.Key) {
+			t.Errorf("it keeps %d pieces of %d messages", pieces, len(l.held))
+		}
+		first := all[:mostHistory/4] // among which the horizon lies
+		random.Shuffle(len(first), func(i, j int) { first[i], first[j] = first[j], first[i] })
+	}
+	if len(one.whole) != len(other.whole) || one.sum != other.sum {
+		t.Error("their digests differ")
 	}
 }
 

@@ -79,11 +79,14 @@ type age byte
 
 const (
 	ageUnit = 4 * time.Second
-	oldest  = 127
+	oldest  = 255
 
-	// recentFor is how long a message is news. After that it is history, which only a survey finds.
+	// recentFor is how long a message is news, which outlasts a DutyPeriod. After that it is history, which only a survey finds.
 	recentFor = (oldest - 1) * ageUnit
 	longAgo   = -History
+
+	// lately is how long a fleeting message lasts, and about how long a catch-up does.
+	lately = 504 * time.Second
 )
 
 func ageOf(d time.Duration) age { return age(min((d+ageUnit/2)/ageUnit, oldest)) }

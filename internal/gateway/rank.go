@@ -59,8 +59,8 @@ func (g *Gateway) weight(p *piece) float32 {
 	}
 	far := (1<<len(g.peers) - 1) &^ near &^ (1 << self)
 	ahead := math.Pow(nearWeight, p.meanLack(near)) * math.Pow(farWeight, p.meanLack(far))
-	fragments := max(typicalBytes/float64(g.channel.PacketBytes), 1) // there are more pieces to wait for, in shorter turns
-	return float32((1 + math.Pow(float64(waited)/float64(g.span(agedAfter*fragments*fragments)), agePower)) * ahead * when(isFragment(p.bytes), fragmentWeight))
+	aged := math.Pow(float64(waited)/float64(g.span(agedAfter*g.fragments)), agePower)
+	return float32((1 + aged) * ahead * when(isFragment(p.bytes), fragmentWeight))
 }
 
 // callers has, by name, when her last few messages came to the channel.

@@ -7,6 +7,7 @@ type Report struct {
 	Self       uint16 // its ID among its neighbours'
 	Neighbours []Neighbour
 	Held       int           // messages
+	Full       bool          // it forgets the oldest of them for each new one
 	Waiting    int           // pieces that some neighbour probably lacks
 	Wait       time.Duration // about how long those will take
 	Lacking    int           // pieces that a neighbour is known to have, and this gateway does not
@@ -23,7 +24,7 @@ type Neighbour struct {
 
 // Report changes nothing.
 func (g *Gateway) Report(now time.Duration) Report {
-	r := Report{Self: uint16(g.peers[self].id), Held: len(g.held), Turn: g.turn, Beat: g.beatGap()}
+	r := Report{Self: uint16(g.peers[self].id), Held: len(g.held), Full: len(g.whole) >= mostHistory, Turn: g.turn, Beat: g.beatGap()}
 	var near peerSet
 	unsent := 0 // history that a neighbour lacks is live only in part
 	for _, e := range g.around(self) {
@@ -32,7 +33,7 @@ func (g *Gateway) Report(now time.Duration) Report {
 			if p.digest != nil && p.patience > 0 {
 				r.Lacking = max(r.Lacking, p.surplus)
 			}
-			if p.digest != nil && now-p.heardAt < recentFor && p.digest.count < len(g.whole)-mostLive {
+			if p.digest != nil && now-p.heardAt < lately && p.digest.count < len(g.whole)-mostLive {
 				unsent = max(unsent, len(g.whole)-p.digest.count)
 			}
 		}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -50,6 +51,11 @@ func (g *Gateway) compare(s *standing) (denied []*piece) {
 			denied, s.surplus, s.residue = append(denied, p), s.surplus+1, s.residue^p.term()
 		}
 	}
+	if s.surplus == 1 { // the sum names one that came to it earlier than was thought
+		if at := slices.IndexFunc(denied, func(p *piece) bool { return p.term() == s.residue }); at >= 0 {
+			denied, s.surplus, s.residue = slices.Delete(denied, at, at+1), 0, 0
+		}
+	}
 	if s.surplus == -1 { // the sum names the one that the filter missed
 		if at := slices.IndexFunc(g.whole, func(p *piece) bool { return p.term() == s.residue }); at >= 0 {
 			denied, s.surplus, s.residue = append(denied, g.whole[at]), 0, 0
@@ -64,10 +70,16 @@ func (g *Gateway) read(from int, by *packet, began time.Duration, carried []*pie
 	d.filter.bits = slices.Clone(d.filter.bits)
 	s := &g.peers[from].standing
 	*s = standing{digest: d, madeAt: began, surplus: d.count - len(g.whole), residue: d.sum ^ g.sum, patience: patience}
+	if !g.heeds(difference{s.surplus, s.residue}) {
+		if s.patience = 0; !d.survey { // one who asks is still answered
+			s.surplus, s.residue = 0, 0
+		}
+	}
 	denied := g.compare(s)
+	g.askedInVain = len(by.labels) == 0 && by.next == g.peers[self].id && s.level() && len(denied) == 0
 	// Were all who hear it to bring it up to date, those who are hidden from each other would drown each other out.
 	leave := d.survey && by.next != g.peers[self].id && float64(len(denied)) >= manyDenied
-	g.reviveFirst(denied)
+	g.reviveFirst(from, denied)
 	isDenied := make(map[*piece]bool, len(denied))
 	for _, p := range denied {
 		isDenied[p] = true
@@ -100,13 +112,13 @@ func (g *Gateway) read(from int, by *packet, began time.Duration, carried []*pie
 }
 
 // reviveFirst revives the most urgent of the history that a neighbour lacks, and of that the newest. It will ask again.
-func (g *Gateway) reviveFirst(denied []*piece) {
+func (g *Gateway) reviveFirst(neighbour int, denied []*piece) {
 	const most, few = 200, 32
 	slices.SortStableFunc(denied, func(a, b *piece) int {
 		return cmp.Or(cmp.Compare(a.of.urgency, b.of.urgency), cmp.Compare(b.of.key.UnixSeconds(), a.of.key.UnixSeconds()))
 	})
 	for _, p := range denied[:min(len(denied), most)] {
-		if g.revive(p) && g.isHistory(p) {
+		if g.revive(p) && (g.isHistory(p) || p.born < g.peers[neighbour].backAt-lately) {
 			p.backlog = len(denied) > few
 		}
 	}
@@ -124,9 +136,14 @@ func (g *Gateway) lacks(peer int, p *piece, began time.Duration) {
 	surprise := max(sure-p.lack[peer], 0)
 	p.setLack(peer, p.lack[peer]+surprise)
 	p.shownBy &^= 1 << peer
-	// One collision stops a piece for a whole side.
-	for far := range (g.neighbours(peer) &^ g.neighbours(self) &^ p.shownBy &^ (1 << self)).all() {
-		p.setLack(far, p.lack[far]+(1-p.lack[far])*surprise*float32(beyondLack))
+	// One collision stops a piece for a whole side: for those beyond the peer, and those who hear the same hidden senders.
+	hidden := g.neighbours(peer) &^ g.neighbours(self) &^ (1 << self)
+	for other := range (g.neighbours(peer) &^ p.shownBy &^ (1 << self)).all() {
+		shares := float32(beyondLack)
+		if hidden&(1<<other) == 0 {
+			shares = float32(alikeLack) * float32((g.neighbours(other) & hidden).count()) / float32(max(hidden.count(), 1))
+		}
+		p.setLack(other, p.lack[other]+(1-p.lack[other])*surprise*shares)
 	}
 }
 
@@ -172,7 +189,7 @@ func (g *Gateway) gained(p *piece) {
 	for i := range g.peers {
 		switch s := &g.peers[i].standing; {
 		case s.digest == nil:
-		case s.ahead() && p.born < s.madeAt+ageUnit && !s.denies(p):
+		case s.ahead() && (p.born < s.madeAt+ageUnit && !s.denies(p) || s.residue == p.term()):
 			s.surplus, s.residue = s.surplus-1, s.residue^p.term()
 		case p.born == longAgo && s.digest.count < len(g.whole):
 			s.untold = 1
@@ -183,4 +200,20 @@ func (g *Gateway) gained(p *piece) {
 // outnumbered reports whether a neighbour has a good deal that this gateway lacks.
 func (g *Gateway) outnumbered() bool {
 	return slices.ContainsFunc(g.peers, func(p peer) bool { return p.surplus > manyPieces && p.patience > 0 })
+}
+
+// lead is from -1 to 1, as this gateway has far less or far more than a neighbour lately had.
+func (g *Gateway) lead(neighbour int) float64 {
+	const lastsFor, manyCalls = 60, 6 // turns, and calls
+	if p := &g.peers[neighbour]; p.digest != nil && g.now-p.heardAt < g.span(lastsFor) {
+		return math.Tanh(float64(len(g.whole)-p.digest.count) / (manyCalls * g.fragments))
+	}
+	return 0
+}
+
+func (g *Gateway) meanLead() (mean float64) {
+	for _, e := range g.around(self) {
+		mean += g.lead(e.to) / float64(len(g.around(self)))
+	}
+	return mean
 }

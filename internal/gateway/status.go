@@ -14,7 +14,9 @@ const greetings = 3
 type greeting struct {
 	greeted int
 	greetAt time.Duration
-	luck    float64 // from 0 to 1, for timers that outlast a contest
+	// askedInVain says that the last digest asked this gateway by name, and lacked nothing. Its sender will ask again unless it is told.
+	askedInVain bool
+	luck        float64 // from 0 to 1, for timers that outlast a contest
 }
 
 func (g *Gateway) isNewcomer() bool { return g.greeted < greetings-1 }
@@ -55,11 +57,15 @@ func (g *Gateway) tellDue() time.Duration {
 	if len(g.around(self)) == 0 {
 		return g.hailDue()
 	}
+	if g.askedInVain && g.hasTurn() && g.inviter != self {
+		return g.yieldTill
+	}
 	doubt := g.doubt()
 	if doubt == 0 {
 		return never
 	}
-	return g.heldUntil + g.span(tellAfter*g.calmly(calmTell)*math.Pow(g.rivalry(), tellByRivalry)/math.Sqrt(doubt)*(0.3+g.draw))
+	wait := tellAfter * math.Pow(spentTell, g.spent(self)) * g.calmly(calmTell) * math.Pow(g.rivalry(), tellByRivalry)
+	return g.heldUntil + g.span(wait/math.Sqrt(doubt)*(0.3+g.draw))
 }
 
 // hailDue is when to show its news to whoever may hear, for a gateway that has heard nobody. One that starts
@@ -71,7 +77,7 @@ func (g *Gateway) hailDue() time.Duration {
 			newest = max(newest, p.born)
 		}
 	}
-	if g.now-newest > recentFor {
+	if g.now-newest > lately {
 		return never
 	}
 	return max(newest, 2*g.sentAt-newest+g.span(3), g.sentAt+g.span(3)) + g.span(g.draw)

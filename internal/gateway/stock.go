@@ -14,6 +14,10 @@ const (
 	mostLoose = 400
 )
 
+// mostHistory is how many pieces a gateway remembers: those whose messages are dated latest. Gateways
+// that have been shown the same therefore keep the same, with no clock. All on a channel must agree on it.
+const mostHistory = 1 << 16
+
 // stock is what the gateway has.
 type stock struct {
 	held    map[message.Key]*held
@@ -31,6 +35,7 @@ type held struct {
 	key     message.Key
 	urgency Urgency
 	talked  bool // its caller had sent too many
+	pieces  []*piece
 }
 
 type piece struct {
@@ -68,6 +73,7 @@ func (g *Gateway) keep(m *message.Message, rank Rank, born time.Duration) {
 		}
 		g.loose = slices.DeleteFunc(g.loose, func(l *piece) bool { return l == p })
 		p.of, p.index, p.place = h, i, uint64(m.Key.UnixSeconds())<<16|hash>>24&0xffff
+		h.pieces = append(h.pieces, p)
 		g.whole, g.sum = slices.Insert(g.whole, g.rank(p.place), p), g.sum^p.term()
 		g.gained(p)
 	}
@@ -100,7 +106,9 @@ func (g *Gateway) revive(p *piece) bool {
 // retire stops following pieces that nobody has sent or asked for lately, and if there are still too many, the least urgent.
 // A survey brings them back.
 func (g *Gateway) retire() {
-	g.bury(func(p *piece) bool { return g.now-p.movedAt >= recentFor || p.of.urgency == Fleeting && g.isHistory(p) })
+	g.bury(func(p *piece) bool {
+		return g.now-p.movedAt >= recentFor || p.of.urgency == Fleeting && g.now-p.born > lately
+	})
 	for t := spareTier; len(g.live)-len(g.loose) > mostLive; t-- {
 		excess := len(g.live) - len(g.loose) - mostLive
 		g.bury(func(p *piece) bool {
@@ -110,7 +118,8 @@ func (g *Gateway) retire() {
 			return g.tier(p) == t && excess >= 0
 		})
 	}
-	for len(g.loose) > 0 && (len(g.loose) > mostLoose || g.now-g.loose[0].movedAt > 4*recentFor) {
+	g.trim()
+	for len(g.loose) > 0 && (len(g.loose) > mostLoose || g.now-g.loose[0].movedAt > 4*lately) {
 		g.drop(g.loose[0])
 	}
 	g.mixes = slices.DeleteFunc(g.mixes, func(m *mixture) bool { return g.now-m.began > recentFor })
@@ -122,13 +131,35 @@ func (s *stock) bury(chosen func(*piece) bool) {
 	s.live = slices.DeleteFunc(s.live, func(p *piece) bool {
 		if p.of != nil && chosen(p) {
 			if p.belief = nil; p.of.urgency == Fleeting {
-				s.whole, s.sum = slices.DeleteFunc(s.whole, func(other *piece) bool { return other == p }), s.sum^p.term()
-				delete(s.pieces, p.hash)
-				delete(s.held, p.of.key)
+				s.forget(len(s.whole), func(other *piece) bool { return other == p })
 			}
 		}
 		return p.belief == nil
 	})
+}
+
+// trim forgets the messages that lie wholly beyond mostHistory, once they are no longer live.
+func (s *stock) trim() {
+	if excess := len(s.whole) - mostHistory; excess > 0 {
+		horizon := s.whole[excess].place
+		s.forget(excess, func(p *piece) bool {
+			return !slices.ContainsFunc(p.of.pieces, func(part *piece) bool { return part.belief != nil || part.place >= horizon })
+		})
+	}
+}
+
+// forget takes some of the oldest pieces out of history.
+func (s *stock) forget(among int, chosen func(*piece) bool) {
+	kept := slices.DeleteFunc(s.whole[:among], func(p *piece) bool {
+		gone := chosen(p)
+		if gone {
+			s.sum ^= p.term()
+			delete(s.pieces, p.hash)
+			delete(s.held, p.of.key)
+		}
+		return gone
+	})
+	s.whole = slices.Delete(s.whole, len(kept), among)
 }
 
 func (s *stock) isLoose(p *piece) bool { return p != nil && p.of == nil && s.pieces[p.hash] == p }

@@ -32,6 +32,7 @@ type turns struct {
 
 	busy   float64 // the share of recent packets that named an heir
 	busyAt time.Duration
+	jam    float64 // from 0 to 2: about how many of its sender's packets were lost before each that was heard
 }
 
 func (g *Gateway) heard(from int, p *packet, airtime time.Duration) {
@@ -54,7 +55,8 @@ func (g *Gateway) heard(from int, p *packet, airtime time.Duration) {
 		g.heldUntil += g.span(holdNear)
 	default:
 		hidden := float64((g.neighbours(from)&^g.neighbours(self)).count()-1) / float64(max(len(g.around(from)), 1))
-		g.heldUntil += g.span(holdFar * math.Pow(holdFarBusy, g.busy) * math.Pow(holdFarHidden, hidden*hidden))
+		hold := holdFar * math.Pow(holdFarBusy, g.busy) * math.Pow(holdFarHidden, hidden*hidden)
+		g.heldUntil += g.span(hold * math.Pow(holdFarJam, g.jam) * when(g.heardNews, holdFarNews))
 	}
 }
 
@@ -80,12 +82,19 @@ func (g *Gateway) send(p *packet, heir int) {
 	g.invited, g.inviter, g.heir, g.heardTier = heir == self, self, max(heir, self), criticalTier
 	g.quietFrom, g.heldUntil, g.readyAt, g.draw = g.endsAt(), g.endsAt(), never, g.random.Float64()
 	if g.heir != self {
-		g.heldUntil += g.span(holdOwn * math.Pow(g.rivalry(), holdOwnByRivalry))
+		const usualCommon = 7 // with none, nobody else could mend a chain of turns that breaks
+		common := float64(1 + (g.neighbours(heir) & g.neighbours(self)).count())
+		g.heldUntil += g.span(holdOwn * math.Pow(common/usualCommon, holdOwnByCommon))
 	}
 }
 
 // hasTurn is false once an invitation has gone stale.
 func (g *Gateway) hasTurn() bool { return g.invited && g.now <= max(g.quietFrom, g.yieldTill)+g.turn/4 }
+
+// justHeard reports whether a neighbour sent the packet that this gateway would be following.
+func (g *Gateway) justHeard(neighbour int) bool {
+	return neighbour == g.inviter && g.now-g.peers[neighbour].heardAt < g.turn
+}
 
 // retake takes back, once, a turn that its heir has not been heard to use. It returns when to look again.
 func (g *Gateway) retake() time.Duration {
@@ -116,19 +125,18 @@ func (g *Gateway) dataDue(offers []offer) time.Duration {
 	if g.heldUntil > g.now && g.draw < bargeChance && (best.tier < g.heardTier || g.now-g.readyAt > g.span(bargeAfter)) {
 		return max(allowed, g.quietFrom+g.turn/2)
 	}
-	return max(allowed, g.heldUntil-g.span(g.meanWait(best, len(offers))*math.Log(1-0.95*g.draw)))
+	return max(allowed, g.heldUntil-g.span(g.meanWait(best)*math.Log(1-0.95*g.draw)))
 }
 
-// meanWait is how many turns to contend for, with the best of so many offers.
-func (g *Gateway) meanWait(best *offer, offers int) float64 {
+// meanWait is how many turns to contend for, with its best offer.
+func (g *Gateway) meanWait(best *offer) float64 {
 	const restTurns = 10
-	mean := window * g.rivalry() * math.Pow(float64(len(g.around(self)))/usualNeighbours, windowByNeighbours)
+	mean := window * g.rivalry() * math.Pow(g.company(), windowByNeighbours)
 	mean /= math.Pow(float64(best.gain), windowByGain) * math.Pow(float64(best.weight), windowByWeight)
 	mean = min(mean, longestWindow) + busyWindow*g.busyness()
-	mean *= math.Pow(float64(offers), windowByOffers) * math.Pow(soleWindow, float64(best.sole))
+	mean *= math.Pow(leadWindow, g.meanLead()) * math.Pow(spentWindow, g.spent(self)) * math.Pow(soleWindow, float64(best.sole))
 	mean /= math.Pow(1+max(0, float64(g.quietFrom-g.sentAt))/float64(g.span(restTurns)), windowByRest)
-	return mean * when(best.airedAt == longAgo, freshWindow) * when(best.sent, repeatWindow) * when(best.tier > usualTier, 2) *
-		when(g.heldUntil == g.quietFrom, openWindow) * when(g.heardNews, newsWindow)
+	return mean * when(best.airedAt == longAgo, freshWindow) * when(best.tier > usualTier, 2) * when(g.heldUntil == g.quietFrom, openWindow)
 }
 
 // when is a factor that applies only sometimes.
@@ -141,76 +149,3 @@ func when(applies bool, factor float64) float64 {
 
 // calmly shortens a wait as the channel calms, down to a share of it.
 func (g *Gateway) calmly(share float64) float64 { return share + (1-share)*g.busyness() }
-
-// poll breaks a long run of packets, by giving the turn to the neighbour that has gone longest without.
-// Such a run drowns out those who are hidden from its sender, and only one between them can let them speak.
-func (g *Gateway) poll(sending tier) int {
-	every := pollEvery
-	if sending > usualTier {
-		every = pollEveryLow
-	}
-	heir, most := none, int(every)-1
-	for _, e := range g.around(self) {
-		p := &g.peers[e.to]
-		if p.slighted++; p.slighted > most {
-			heir, most = e.to, p.slighted
-		}
-	}
-	if g.now-g.polledAt < g.span(every) || g.now-g.runFrom < g.span(every) || g.now-g.sentAt > g.span(3.5) {
-		return none
-	}
-	if heir != none {
-		g.polledAt = g.now
-	}
-	return heir
-}
-
-// chooseHeir picks the neighbour that seems to have most to send, or this gateway if it has a best offer, or none.
-// fed is those whom the packet probably brings news.
-func (g *Gateway) chooseHeir(own []offer, fed peerSet) int {
-	best, most := none, 0.0
-	if len(own) > 0 {
-		best, most = self, ownPromise*own[0].tier.worth()*float64(own[0].weight*own[0].gain)
-	}
-	for _, e := range g.around(self) {
-		p := &g.peers[e.to]
-		score := g.promise(e.to)
-		if p.patience > 0 { // it has pieces that are unknown here
-			score += unknownPromise * float64(min(max(p.surplus, 0), manyPieces)) * min(1, float64(g.now-p.heardAt)/float64(g.span(unknownAfter)))
-		}
-		score *= when(p.unansweredAt > p.heardAt, unansweredShare) * when(fed&(1<<e.to) != 0, fedHeir)
-		score *= math.Pow(silentHeir, min(float64(g.now-p.heardAt)/float64(g.span(silentFor)), 1))
-		score *= math.Pow(hiddenHeir, float64((g.neighbours(e.to) &^ g.neighbours(self)).count()))
-		// Those at the edge have few to give them a turn.
-		score *= math.Pow(float64(e.quality), heirByQuality) * math.Pow(float64(len(g.around(self)))/float64(len(g.around(e.to))), heirByEdge)
-		if score > most {
-			best, most = e.to, score
-		}
-	}
-	return best
-}
-
-// promise is what a neighbour's best packet would be worth, of the pieces that are known here.
-func (g *Gateway) promise(neighbour int) (most float64) {
-	var odds [mostPeers]float32
-	for _, e := range g.around(neighbour) {
-		odds[e.to] = e.quality * g.unspoilt(e.to, g.neighbours(self)|g.neighbours(neighbour), heirExposedRisk)
-	}
-	for _, p := range g.live {
-		if p.of == nil || p.owed || g.now < p.leftTill || p.lacking&g.neighbours(neighbour) == 0 || p.lack[neighbour] > 0.7 {
-			continue
-		}
-		var reach float32
-		for _, e := range g.around(neighbour) {
-			reach += odds[e.to] * need(p.lack[e.to])
-		}
-		if reach > float32(leastPromise) {
-			most = max(most, g.tier(p).worth()*float64((1-p.lack[neighbour])*g.weight(p)*reach))
-		}
-	}
-	return most
-}
-
-func (g *Gateway) hasMore(peer int) bool {
-	return g.peers[peer].more && g.now-g.peers[peer].heardAt < g.span(moreFor)
-}

@@ -36,12 +36,14 @@ type Outage struct {
 
 // Call is one SOS.
 type Call struct {
-	Message *message.Message
-	Urgency gateway.Urgency
-	At      time.Duration
-	Reaches []Arrival // without the channel
-	Timed   bool      // it counts in the spreads
-	Patient bool      // it is owed only by the end, as a talker's is
+	Message  *message.Message
+	Urgency  gateway.Urgency
+	At       time.Duration
+	Reaches  []Arrival // without the channel
+	Timed    bool      // it counts in the spreads
+	Patient  bool      // it is owed only by the end, as a talker's is
+	GivenUp  bool      // nodes remember it, but have given up its body
+	Refusers []int     // gateways whose hosts rank it as staying at home
 }
 
 // Arrival is a call coming to a gateway from its own island.
@@ -206,10 +208,19 @@ func (s *station) Take(m *message.Message, _ time.Duration) {
 	}
 }
 
-func (s *station) Get(key message.Key) *message.Message { return s.Calls[s.calls[key]].Message }
+func (s *station) Get(key message.Key) *message.Message {
+	if c := s.Calls[s.calls[key]]; !c.GivenUp {
+		return c.Message
+	}
+	return nil
+}
 
 func (s *station) Rank(m *message.Message) gateway.Rank {
-	return gateway.Rank{Urgency: s.Calls[s.calls[m.Key]].Urgency, Caller: string(m.Origin())}
+	c := s.Calls[s.calls[m.Key]]
+	if slices.Contains(c.Refusers, s.number) {
+		return gateway.Rank{Urgency: gateway.StayHome}
+	}
+	return gateway.Rank{Urgency: c.Urgency, Caller: string(m.Origin())}
 }
 
 func (s *station) Verify(m *message.Message) bool {

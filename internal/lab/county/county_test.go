@@ -10,6 +10,7 @@ import (
 
 	"floodlight.example/floodlight/internal/gateway"
 	"floodlight.example/floodlight/internal/lab/county"
+	"floodlight.example/floodlight/internal/lab/packet"
 	"floodlight.example/floodlight/internal/lab/scenario"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/support/draws"
@@ -237,6 +238,19 @@ func TestGatewayThatHasHeardNobodyYetHoldsNoCallBack(t *testing.T) {
 	})
 }
 
+func TestCallsThatWaitedCrossSoonAfterARestart(t *testing.T) {
+	onSeeds(t, func(b *county.Builder) {
+		b.Chain(2, 0).Outages = []county.Outage{{Span: scenario.Span{From: 300 * s, To: 400 * s}}}
+		b.Call(100*s, 0, 80)
+		b.Call(310*s, 1, 80)
+	}, func(_ *county.Builder, r *county.Result) error {
+		if took := last(r, 1) - 400*s; took > 12*s {
+			return fmt.Errorf("it took %v", took)
+		}
+		return nil
+	})
+}
+
 func TestCallMadeWhileItsGatewayWasDownIsNewsAtEveryHop(t *testing.T) {
 	onSeeds(t, func(b *county.Builder) {
 		b.Chain(6, 0.1).Outages = []county.Outage{{Span: scenario.Span{From: 100 * s, To: 700 * s}, Gateway: 5}}
@@ -260,6 +274,38 @@ func TestOldGapInALongHistoryIsFound(t *testing.T) {
 			c.Reaches = append(c.Reaches, county.Arrival{At: c.At, Gateway: 1})
 		}
 	}, nil)
+}
+
+func TestDifferenceThatCannotBeMendedFallsSilentAndDelaysNoCall(t *testing.T) {
+	const day = 24 * time.Hour
+	for name, spoil := range map[string]func(*county.Call){
+		"given up": func(c *county.Call) { c.GivenUp = true },
+		"refused":  func(c *county.Call) { c.Refusers = []int{1} },
+		"sound":    nil,
+	} {
+		t.Run(name, func(t *testing.T) {
+			draws.AtMost(t, 0, 7, func(t *testing.T, draw int64) error {
+				seed := 100*mark.Shift + draw
+				b := county.NewBuilder(seed).Crowd(4, 0.1)
+				b.Outages, b.Duration = []county.Outage{{Span: scenario.Span{From: 1, To: 700 * s}}}, 3*day
+				if c := b.Call(s, 0, 80); spoil != nil {
+					spoil(c)
+				}
+				r := b.Scatter(10, day, 2*day).Play(seed)
+				for call, c := range b.Calls[1:] {
+					if took := last(r, call+1) - c.At; took > 400*s {
+						return fmt.Errorf("a call took %v", took)
+					}
+				}
+				// A sign of life has 11 bytes, but for 96 a day that have links. To go on asking takes over 12,000 packets.
+				others := slices.DeleteFunc(r.Sent, func(p packet.Sent) bool { return p.At < 2*day || p.Bytes <= 11 })
+				if len(others) > 500 {
+					return fmt.Errorf("the last day had %d packets that were no sign of life", len(others))
+				}
+				return nil
+			})
+		})
+	}
 }
 
 func TestCountiesThatMeetShareTheirHistory(t *testing.T) {
