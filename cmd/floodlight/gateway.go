@@ -129,6 +129,9 @@ func printGateway(table io.Writer, g *gatewayhost.Status) {
 		return
 	} else if g.Fault != "" {
 		fmt.Fprintf(table, "gateway\t%s carries nothing for now: %s\n", oneLine(g.Modem), oneLine(g.Fault))
+		if g.Waiting > 0 {
+			fmt.Fprintf(table, "\tat least %s to send once it works\n", english.Plural(g.Waiting, "packet", ""))
+		}
 		return
 	}
 	queue := "nothing waits"

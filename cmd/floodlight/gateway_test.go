@@ -41,6 +41,7 @@ func TestNodeWithAnUnpluggedModemRunsAndSaysSo(t *testing.T) {
 	u.startNode("--gateway", "kiss:./ttyUSB0")
 	u.says("kiss:./ttyUSB0 carries nothing for now: open ./ttyUSB0: no such file", "status")
 	u.run("send", "--sos", "help")
+	u.says("at least 1 packet to send", "status")
 }
 
 func TestHandheldReachesANodeThroughItsDevice(t *testing.T) {

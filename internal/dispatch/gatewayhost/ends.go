@@ -55,6 +55,20 @@ func (e *ends) again(id floodlight.ID, after time.Duration) {
 	}
 }
 
+func (e *ends) lookAgain() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for id := range e.due {
+		e.due[id] = time.Now()
+	}
+}
+
+func (e *ends) forget(id floodlight.ID) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	delete(e.due, id)
+}
+
 func (s *session) watchEnds(ctx context.Context) {
 	for {
 		ids := s.ends.take()
@@ -76,8 +90,10 @@ func (s *session) rerank(id floodlight.ID, c *index.Call) {
 	if delete(s.ended, id); c.State != call.StateOpen && c.Posts != nil {
 		s.ended[id] = true
 	}
+	held := false
 	for _, p := range c.Posts {
 		r := s.readEntry(p.Message)
+		held = held || s.gateway.Holds(r.key)
 		urgency := urgencyOf(r.class)
 		if s.ended[id] {
 			if isEnd(p.Act) && s.Index.Now().Sub(p.Arrived).Abs() < endNews {
@@ -87,5 +103,9 @@ func (s *session) rerank(id floodlight.ID, c *index.Call) {
 			}
 		}
 		s.gateway.Rerank(r.key, urgency)
+	}
+	if s.ended[id] && !held {
+		delete(s.ended, id)
+		s.ends.forget(id)
 	}
 }

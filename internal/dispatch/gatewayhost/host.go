@@ -73,6 +73,16 @@ type Status struct {
 	Counters
 }
 
+// Lately gives the IDs of the gateways that have been heard within ten minutes. Heard keeps one far longer.
+func (s Status) Lately() (ids []uint16) {
+	for _, n := range s.Heard {
+		if time.Duration(n.QuietS)*time.Second < 10*time.Minute {
+			ids = append(ids, n.ID)
+		}
+	}
+	return ids
+}
+
 // Counters only ever grow, from zero at the node's start.
 type Counters struct {
 	PacketsSent   uint64 `json:"packets_sent"`
@@ -102,6 +112,7 @@ type Host struct {
 	mu       sync.Mutex
 	status   Status
 	fault    error
+	owed     owed
 	warnedAt time.Time
 }
 
@@ -119,7 +130,7 @@ func (h *Host) Status() Status {
 	defer h.mu.Unlock()
 	s := h.status
 	if s.Modem, s.Amateur, s.Heard = h.Modem, h.Amateur, slices.Clone(s.Heard); h.fault != nil {
-		s.Fault = h.fault.Error()
+		s.Fault, s.Waiting, s.WaitS = h.fault.Error(), max(s.Waiting, h.owed.count), 0
 	}
 	return s
 }
@@ -136,13 +147,18 @@ func (h *Host) Run(ctx context.Context) {
 	var beside sync.WaitGroup
 	defer beside.Wait()
 	beside.Go(func() { h.handhelds.run(ctx) })
+	from := h.Node.Status().End
+	beside.Go(func() { h.watchOwed(ctx, from) })
 	for retry := firstRetry; ; retry = min(2*retry, lastRetry) {
-		began := time.Now()
+		began, sent := time.Now(), h.Status().PacketsSent
 		err := h.connect(ctx)
 		if ctx.Err() != nil {
 			return
 		}
-		if h.failed(err); time.Since(began) > lastRetry {
+		// To look for a modem that is not there costs nothing. One that comes and goes would fill the air
+		// with greetings, and some that send rubbish are starting, and start again when their port is opened.
+		absent := h.Status().PacketsSent == sent && !errors.Is(err, modem.ErrRubbish)
+		if h.failed(err); absent || time.Since(began) > lastRetry {
 			retry = firstRetry
 		}
 		if !pause(ctx, retry) {
@@ -167,6 +183,7 @@ func (h *Host) failed(err error) {
 		h.warnedAt = time.Now()
 	}
 	h.status.ModemFaults++
+	h.owed.settled, h.owed.count = false, max(h.owed.count, h.status.Waiting)
 	h.fault, h.status = err, Status{ID: h.status.ID, Counters: h.status.Counters, Held: h.status.Held}
 }
 
@@ -177,6 +194,9 @@ func (h *Host) mended(heard bool) {
 	if h.fault != nil && (heard || !errors.Is(h.fault, errSilent) && !errors.Is(h.fault, errStalled) && !errors.Is(h.fault, modem.ErrRubbish)) {
 		h.Logger.Info("the gateway's modem works again")
 		h.fault = nil
+	}
+	if heard {
+		h.owed = owed{settled: true}
 	}
 }
 

@@ -2,17 +2,22 @@ package gatewayhost_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
+	"io/fs"
 	"math/rand/v2"
 	"net"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
+	"floodlight.example/floodlight/internal/dispatch/gatewayhost"
 	"floodlight.example/floodlight/internal/dispatch/roll"
+	"floodlight.example/floodlight/internal/modem"
 	"floodlight.example/floodlight/internal/modem/modemtest"
 )
 
@@ -76,6 +81,7 @@ func TestModemThatFailsIsNamedAndTriedAgainAndNothingIsLost(t *testing.T) {
 			plug.plug(broken)
 			await(t, "it named the fault", func() bool { fault := a.gateway.Status().Fault; return fault != "" && strings.Contains(fault, cause) })
 			out, in := a.send(sos, "Out"), b.send(sos, "In")
+			await(t, "it showed its queue", func() bool { s := a.gateway.Status(); return s.Fault != "" && s.Waiting > 0 })
 			plug.plug(on(&air))
 			b.gets(out)
 			a.gets(in)
@@ -88,6 +94,24 @@ func TestModemThatFailsIsNamedAndTriedAgainAndNothingIsLost(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAbsentModemIsLookedForEverySecond(t *testing.T) {
+	t.Parallel()
+	var mu sync.Mutex
+	var tries []time.Time
+	newIsland(t, gatewayhost.Config{Open: func(context.Context) (modem.Modem, error) {
+		mu.Lock()
+		defer mu.Unlock()
+		tries = append(tries, time.Now())
+		return nil, fs.ErrNotExist
+	}})
+	await(t, "a late try came soon after the one before", func() bool {
+		mu.Lock()
+		defer mu.Unlock()
+		n := len(tries)
+		return n > 3 && tries[n-1].Sub(tries[n-2]) < 2*time.Second
+	})
 }
 
 func TestAmateurModeGivesItsCallSignAndSendsNothingObscured(t *testing.T) {

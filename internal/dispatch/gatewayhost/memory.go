@@ -81,10 +81,14 @@ func (m *memory) edit(change func(*state)) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	change(&m.state)
+	m.replace(stateFile, func(w io.Writer) error { return json.MarshalWrite(w, &m.state) })
+}
+
+func (m *memory) replace(name string, write func(io.Writer) error) {
 	folder, err := vfs.Lock(m.dir)
 	if err == nil {
 		defer folder.Close()
-		err = vfs.Replace(folder, stateFile, func(w io.Writer) error { return json.MarshalWrite(w, &m.state) })
+		err = vfs.Replace(folder, name, write)
 	}
 	m.check(err)
 }
@@ -135,8 +139,27 @@ func (m *memory) carry(key message.Key) {
 	m.check(os.MkdirAll(m.dir, 0o700))
 	file, err := os.OpenFile(filepath.Join(m.dir, carriedFile), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err == nil {
-		_, err = file.WriteAt(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, key.Stamp), key.Tag), at)
+		_, err = file.WriteAt(appendKey(nil, key), at)
 		err = errors.Join(err, file.Close())
 	}
 	m.check(err)
+}
+
+func appendKey(to []byte, key message.Key) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(to, key.Stamp), key.Tag)
+}
+
+// keepOnly shortens the list of what is carried.
+func (m *memory) keepOnly(kept func(message.Key) bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	maps.DeleteFunc(m.keys, func(key message.Key, _ bool) bool { return !kept(key) })
+	var keys []byte
+	for key := range m.keys {
+		keys = appendKey(keys, key)
+	}
+	m.replace(carriedFile, func(w io.Writer) error {
+		_, err := w.Write(keys)
+		return err
+	})
 }

@@ -40,6 +40,7 @@ type session struct {
 
 	names   map[uint16]string
 	heardAt time.Duration
+	tidyAt  time.Duration
 	use     use
 	spare   spare
 	twins   twins
@@ -71,6 +72,7 @@ func (s *session) run(ctx context.Context) error {
 	go s.write(ctx) // which no stop waits for, since a serial port may hold it for good
 	go s.receive(ctx)
 	from := s.Node.Status().End
+	s.offerOwed()
 	if err := s.offerHistory(ctx); err != nil {
 		return fmt.Errorf("read the node's history: %w", err)
 	}
@@ -167,6 +169,7 @@ func (s *session) look() {
 		s.fail(errSilent)
 	}
 	s.mended(false)
+	s.tidy(now, report)
 	s.offerTwins(now)
 	s.offerSpare(now, report, load, sending)
 	if texter, can := s.modem.(modem.Texter); can && s.gateway.MaySend() <= now {
@@ -184,6 +187,16 @@ func (s *session) look() {
 			status.Heard = append(status.Heard, Neighbour{cmp.Or(s.names[n.ID], fmt.Sprintf("gateway %03x", n.ID)), n.Quality, int64(n.Quiet.Seconds()), n.ID})
 		}
 	})
+}
+
+// tidy drops, once a day, the notes on messages that the gateway has forgotten.
+func (s *session) tidy(now time.Duration, report gateway.Report) {
+	if report.Full && now >= s.tidyAt {
+		s.tidyAt = now + 24*time.Hour
+		s.memory.keepOnly(s.gateway.Holds)
+		s.ends.lookAgain()
+		s.twins.forgetOld()
+	}
 }
 
 // The rest is gateway.Host.
@@ -205,13 +218,14 @@ func (s *session) Get(key message.Key) *message.Message { return s.signed.Get(ke
 
 func (s *session) Verify(m *message.Message) bool { return m.Verify() }
 
-// Rank passes on whatever another gateway has seen fit to send, which may be of a later release.
-func (s *session) Rank(m *message.Message) gateway.Rank {
-	r := s.read(m)
-	if s.Amateur && carry.Obscured(r.body) {
+func (s *session) Rank(m *message.Message) gateway.Rank { return s.rank(s.read(m)) }
+
+// rank passes on whatever another gateway has seen fit to send, which may be of a later release.
+func (h *Host) rank(r reading) gateway.Rank {
+	if h.Amateur && carry.Obscured(r.body) {
 		return gateway.Rank{Urgency: gateway.StayHome}
 	}
-	rank := gateway.Rank{Urgency: urgencyOf(r.class), Caller: string(m.Origin())}
+	rank := gateway.Rank{Urgency: urgencyOf(r.class), Caller: string(r.Origin)}
 	if r.class == carry.Official {
 		rank.Caller = ""
 	} else if call.IsGuest(r.body.Device) { // a shelter speaks for many, and rations them itself

@@ -1,6 +1,7 @@
 package gatewayhost
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -40,6 +41,10 @@ func (t *twins) note(r reading, node *floodlight.Node) (own bool) {
 		t.others[name] = append(t.others[name], r.Sent)
 	}
 	return own
+}
+
+func (t *twins) forgetOld() {
+	maps.DeleteFunc(t.others, func(_ string, sent []time.Time) bool { return time.Since(sent[len(sent)-1]).Abs() > time.Hour })
 }
 
 func (s *session) holdBack(r reading, age time.Duration) bool {

@@ -1442,7 +1442,7 @@ components:
         duty: { type: number, description: "The most that sending may be." }
         held: { type: integer, description: "Messages that it carries." }
         ended: { type: integer, description: "Calls that have ended, whose messages go last." }
-        waiting: { type: integer, description: "Packets' worth of them that some neighbour lacks." }
+        waiting: { type: integer, description: "Packets' worth of them that some neighbour lacks. During a fault, at least what has come since counts too." }
         wait_s: { type: integer, description: "About how long those will take." }
         lacking: { type: integer, description: "Packets' worth that a neighbour has and it lacks." }
         spare_waiting: { type: integer, description: "Receipts and signs of life that wait for room, and 1 for any check-ins." }

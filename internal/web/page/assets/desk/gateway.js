@@ -25,8 +25,8 @@ function queue({ waiting = 0, wait_s = 0, lacking = 0 }) {
 /** @type {(gateway?: Gateway) => HTMLElement[]} for the board of stations */
 export function gatewayEntries(gateway) {
   if (!gateway) return [];
-  const { fault, heard = [], load = 0 } = gateway;
-  const state = fault ? make("strong", "bad", "carries nothing") : make("strong", heard.length > 0 ? "good" : "warn", heard.length > 0 ? queue(gateway) : "hears no other gateway");
+  const { fault, heard = [], load = 0, waiting = 0 } = gateway;
+  const state = fault ? make("strong", "bad", waiting > 0 ? `carries nothing; ${say.number(waiting)} waiting to go` : "carries nothing") : make("strong", heard.length > 0 ? "good" : "warn", heard.length > 0 ? queue(gateway) : "hears no other gateway");
   return [keyed("gateway", make("li", "entry gateway", make("div", "",
     make("p", "", "Radio gateway: ", state),
     make("p", "hint", fault ?? `channel ${percent(load)} busy`),
