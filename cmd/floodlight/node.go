@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/internal/dispatch/gatewayhost"
 	"floodlight.example/floodlight/internal/dispatch/index"
 	"floodlight.example/floodlight/internal/dispatch/station"
 	"floodlight.example/floodlight/internal/store"
@@ -158,6 +159,11 @@ func runNode(cmd *cobra.Command, f *nodeFlags) error {
 	} else if err != nil {
 		return fmt.Errorf("cannot start the node: %w", err)
 	}
+	var gateway func() gatewayhost.Status
+	if gatewayConfig != nil {
+		gateway = s.StartGateway(*gatewayConfig, cfg.Logger).Status
+		pageOptions = append(pageOptions, page.WithRadio(func() bool { return len(gateway().Lately()) > 0 }))
+	}
 	mounts := map[string]http.Handler{"/": page.New(s.Node, s.Index, pageOptions...)}
 	var place *shelter.Shelter
 	if public != nil {
@@ -166,7 +172,7 @@ func runNode(cmd *cobra.Command, f *nodeFlags) error {
 		maps.Copy(mounts, place.Sheets())
 	}
 	served := api.Config{
-		Token: f.token, Version: version(), Dir: f.dir, Station: f.https.station, Mounts: mounts,
+		Token: f.token, Version: version(), Dir: f.dir, Station: f.https.station, Mounts: mounts, Gateway: gateway,
 		Calls: s.Index, Writer: s.Writer, Herald: s.Herald, Trust: s.Trusted.Keys, TrustFault: s.Trusted.Fault,
 	}
 	if place != nil {
@@ -174,9 +180,6 @@ func runNode(cmd *cobra.Command, f *nodeFlags) error {
 	}
 	if f.https.cert != "" {
 		served.CertificateEnd = place.CountyEnd
-	}
-	if gatewayConfig != nil {
-		served.Gateway = s.StartGateway(*gatewayConfig, cfg.Logger).Status
 	}
 	handler := api.New(s.Node, served)
 	announce(out, f, listener, setup.lan, s.Node.Status())

@@ -28,6 +28,7 @@ type board struct {
 	Pass        string   `json:"pass,omitempty"`   // see api.IssuePass
 	Map         bool     `json:"map,omitzero"`     // the node has one
 	Links       int      `json:"links"`
+	ByRadio     bool     `json:"by_radio,omitzero"` // see WithRadio
 	DeskSilent  bool     `json:"desk_silent,omitzero"`
 	CatchingUp  bool     `json:"catching_up"`
 	Missing     int      `json:"missing"`

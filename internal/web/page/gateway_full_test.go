@@ -9,6 +9,7 @@ import (
 	"floodlight.example/floodlight/internal/dispatch/gatewayhost"
 	"floodlight.example/floodlight/internal/support/browsertest"
 	"floodlight.example/floodlight/internal/web/api"
+	"floodlight.example/floodlight/internal/web/page"
 )
 
 func TestDeskShowsItsGatewayAndSoundsForItsFault(t *testing.T) {
@@ -22,6 +23,19 @@ func TestDeskShowsItsGatewayAndSoundsForItsFault(t *testing.T) {
 		desk.See("#stations .gateway", fact)
 	}
 	desk.Look("desk-gateway")
-	state.Store(&gatewayhost.Status{Fault: "the modem has closed the connection"})
+	state.Store(&gatewayhost.Status{Fault: "the modem has closed the connection", Waiting: 3})
 	desk.See("body", "The radio gateway carries nothing: the modem has closed the connection")
+	desk.See("#stations .gateway", "carries nothing; 3 waiting to go")
+}
+
+func TestResidentIsNotToldThatHerCallWaitsWhileAGatewayHearsAnother(t *testing.T) {
+	_, p := newDesk(t)
+	var hears atomic.Bool
+	p.mount(api.Config{}, page.WithRadio(hears.Load))
+	const notice = "What you send waits here"
+	browsertest.Open(t, p.url+"/", laptop).See("body", notice)
+	hears.Store(true)
+	tab := browsertest.Open(t, p.url+"/", laptop)
+	tab.See("#links", "No phone in reach")
+	tab.Until(`!document.body.innerText.includes("` + notice + `")`)
 }

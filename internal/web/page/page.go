@@ -43,11 +43,12 @@ type Node interface {
 }
 
 type server struct {
-	node   Node
-	index  *index.Index
-	ground *basemap.Map
-	crews  sharedLists
-	news   newsroom
+	node    Node
+	index   *index.Index
+	ground  *basemap.Map
+	byRadio func() bool
+	crews   sharedLists
+	news    newsroom
 }
 
 // Option adds to what New serves.
@@ -55,6 +56,9 @@ type Option func(*server)
 
 // WithMap gives the pages a map to draw, in place of a grid.
 func WithMap(m *basemap.Map) Option { return func(s *server) { s.ground = m } }
+
+// WithRadio tells the pages whether the node's gateway hears another, so that a call leaves even with no link.
+func WithRadio(hears func() bool) Option { return func(s *server) { s.byRadio = hears } }
 
 // New serves the page at /, the desk's screen at /desk, their files under /assets/ and the board at /page/board.
 // It checks neither Host nor Origin, so it belongs behind the API's guards.
@@ -128,7 +132,7 @@ func (s *server) serveBoard(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	b.Reading, b.Map = b.Reading || reading, s.ground != nil
+	b.Reading, b.Map, b.ByRadio = b.Reading || reading, s.ground != nil, s.byRadio != nil && s.byRadio()
 	s.offerWait(b, req)
 	setHeaders(w, "application/json")
 	// Later polls are not compressed: their sizes would let someone who sends guesses work out a pass.

@@ -22,6 +22,7 @@ type board struct {
 	Unread     bool     `json:"-"`
 	Reading    bool     `json:"reading"`
 	Links      int      `json:"links"`
+	ByRadio    bool     `json:"by_radio"`
 	DeskSilent bool     `json:"desk_silent"`
 	Notices    []notice `json:"notices"`
 	Exercise   struct {

@@ -134,6 +134,7 @@ import { randomName, Stored } from "./storage.js";
  * @property {boolean} [map] the node has one
  * @property {{id: string, by: string, left_s: number}} [exercise]
  * @property {number} links
+ * @property {boolean} [by_radio] the node's gateway hears another
  * @property {boolean} [desk_silent] the node knows of trusted desks, and hears none
  * @property {boolean} catching_up
  * @property {number} missing

@@ -190,12 +190,13 @@ export const latestNews = ({ updates, note }) =>
  * @returns {[tone: string, text: string][]}
  */
 export function conditions(board) {
+  const alone = board.links === 0 && !board.by_radio;
   /** @type {[boolean, string, string][]} */
   const all = [
     [shutOut(board), "warn", say.wrongLink],
     [board.disk_full, "bad", say.diskNotice],
-    [board.links === 0, "warn", say.aloneNotice],
-    [board.links > 0 && board.desk_silent === true, "warn", say.deskSilent],
+    [alone, "warn", say.aloneNotice],
+    [!alone && board.desk_silent === true, "warn", say.deskSilent],
     [board.mesh_full, "warn", say.busyNotice],
     [board.enrolment?.role === "revoked", "bad", (board.enrolment?.code ? say.enrol.own : say.enrol.guest).revoked],
   ];
