@@ -69,7 +69,7 @@ type peer struct {
 	toldLinks    bool
 	fragment     *piece // the last that it sent of a message that was not whole here
 	slighted     int    // packets that this gateway has sent since it heard or named that one
-	spells
+	spells       spells
 	standing
 }
 

@@ -284,7 +284,7 @@ func TestDifferenceThatCannotBeMendedFallsSilentAndDelaysNoCall(t *testing.T) {
 		"sound":    nil,
 	} {
 		t.Run(name, func(t *testing.T) {
-			draws.AtMost(t, 0, 7, func(t *testing.T, draw int64) error {
+			draws.AtMost(t, 0, 7, func(_ *testing.T, draw int64) error {
 				seed := 100*mark.Shift + draw
 				b := county.NewBuilder(seed).Crowd(4, 0.1)
 				b.Outages, b.Duration = []county.Outage{{Span: scenario.Span{From: 1, To: 700 * s}}}, 3*day
