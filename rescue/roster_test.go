@@ -237,6 +237,27 @@ func TestAFollowerOfUntakenCallsHearsWhenAGrantMakesAClaimCount(t *testing.T) {
 	})
 }
 
+func TestAFollowerHearsThatACrewWhichIsEnrolledAgainHasItsJobBack(t *testing.T) {
+	inParish(t, func(p *parish) {
+		boat := p.desk.enrol(p.add(), act.Enrolment{Name: "Boat 7"})
+		p.desk.say("", p.spare.sos(""), call.Intent{Act: call.Assign, Crew: boat.signOn("", "Boat 7")})
+		var at index.Cursor
+		jobs := -1
+		follow := func() int {
+			p.desk.read(func(v *index.View) {
+				at = v.Feed(index.Follower{At: at, Most: 9, Take: func(c *index.Call) bool { jobs = len(c.Assignments); return true }}).Next
+			})
+			return jobs
+		}
+		if p.desk.revoke(boat, false); follow() != 0 {
+			p.t.Fatalf("a revoked crew has %d jobs", jobs)
+		}
+		if p.desk.enrol(boat, act.Enrolment{Name: "Boat 7", Again: true}); follow() != 1 {
+			p.t.Errorf("the follower has the call with %d jobs", jobs)
+		}
+	})
+}
+
 func TestADesksAssignmentVouchesForANeighbourOnThatCallAlone(t *testing.T) {
 	inParish(t, func(p *parish) {
 		caller, neighbour := p.add(), p.add()

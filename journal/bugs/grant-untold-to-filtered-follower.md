@@ -6,4 +6,6 @@
 
 **Fix.** A call that has changed in any other way is named in `left`, open or not.
 
-**Test.** `TestAFollowerOfUntakenCallsHearsWhenAGrantMakesAClaimCount`. **Cost.** A filtered follower may be told that a call has left which it never held, as it is after any message.
+A later run found a second way. A crew that is enrolled again has its jobs back, but no follower was told of one that it had not answered: only its revocation tied it to that call. The roster now remembers the crews of undone revocations too.
+
+**Tests.** `TestAFollowerHearsThatACrewWhichIsEnrolledAgainHasItsJobBack`, `TestAFollowerOfUntakenCallsHearsWhenAGrantMakesAClaimCount`. **Cost.** A filtered follower may be told that a call has left which it never held, as it is after any message.

@@ -61,6 +61,7 @@ type Member struct {
 	Changed time.Time
 
 	stands, crews []uint64 // sorted
+	listed        []uint64 // the crews of all its revocations, undone ones too
 }
 
 func (m *Member) same(other *Member) bool {
@@ -74,6 +75,7 @@ type Roster struct {
 	trust    Trust
 	members  map[Holder]*Member
 	dropped  map[Crew]*Member // the crews that revocations list
+	listed   map[Crew]*Member // and those that an undone one did
 	upgraded Upgrade
 }
 
@@ -92,7 +94,7 @@ func NewRoster(trust Trust, upgraded Upgrade, grantsBy func(Holder) []Post) *Ros
 	for key := range trust {
 		desks = append(desks, grantsBy(HolderOf(key[:]))...)
 	}
-	r := &Roster{trust, membersOf(desks, func(p *Post) string { return trust.Name(p.Message.Origin) }), map[Crew]*Member{}, upgraded}
+	r := &Roster{trust, membersOf(desks, func(p *Post) string { return trust.Name(p.Message.Origin) }), map[Crew]*Member{}, map[Crew]*Member{}, upgraded}
 	for key := range trust {
 		delete(r.members, HolderOf(key[:]))
 	}
@@ -102,6 +104,9 @@ func NewRoster(trust Trust, upgraded Upgrade, grantsBy func(Holder) []Post) *Ros
 		}
 	}
 	for _, m := range r.Members() {
+		for _, crew := range m.listed {
+			r.listed[Crew(crew)] = m
+		}
 		if m.Role == RoleRevoked && m.Station == (Holder{}) {
 			for _, crew := range m.crews {
 				r.dropped[Crew(crew)] = m
@@ -139,7 +144,7 @@ func membersOf(words []Post, issuer func(*Post) string) map[Holder]*Member {
 		if all[g.Holder], m.Seq = m, max(m.Seq, p.Seq); p.Cursor >= m.Last {
 			m.Last, m.Changed = p.Cursor, p.Arrived
 		}
-		if g.Role.Enrolled() {
+		if m.listed = append(m.listed, g.Crews...); g.Role.Enrolled() {
 			m.Enrols, m.stands, m.crews = g.Enrols, nil, nil
 		} else {
 			m.stands, m.crews = append(m.stands, g.Stands...), append(m.crews, g.Crews...)
@@ -243,6 +248,9 @@ func (r *Roster) Dropped(crew Crew) *Member {
 	}
 	return r.dropped[crew]
 }
+
+// Listed is like Dropped, but also for a member that has been enrolled again, whose crews then have their jobs back.
+func (r *Roster) Listed(crew Crew) *Member { return r.listed[crew] }
 
 // KeysRation is how many calls' keys a desk gives a node in an hour, for claims with no assignment. A sheet's crews share theirs.
 func (r *Roster) KeysRation(h Holder) int {

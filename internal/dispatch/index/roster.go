@@ -109,6 +109,8 @@ func regradedAt(c *call.Call, posts []call.Post, roster *call.Roster) (when seco
 	for i := range posts {
 		if p := &posts[i]; roster != nil && p.RestsOnRoster() {
 			members = append(members, roster.Member(call.HolderOf(p.Message.Origin)))
+		} else if roster != nil && p.Act == call.Assign {
+			members = append(members, roster.Listed(p.Crew))
 		}
 	}
 	for _, m := range members {
