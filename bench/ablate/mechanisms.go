@@ -302,6 +302,7 @@ var mechanisms = []mechanism{
 	{"prompt-heights", "The spine is found by heights", "tree TestAHeightGoesUpAtOnce"},
 	{"strong-signals", "A leaf with hops to spare saves retries", "membership TestOnlyALeafWithSlackGoesFartherForAStrongSignal"},
 	{"recall", "No search finds what a wrong clock has put in a forgotten span", "node TestForgetfulNodeIsNotCurrentUntilANeighbourHasRecalledAll"},
+	{"ask-above-forgotten", "A search of a node that has forgotten more keys takes one more question, and not dozens", "node TestSearchOfAForgetfulNodeDoesNotGoDownToTheEdgeOfWhatItRemembers"},
 	{"search-during-fetch", "A node must count what a full neighbour has missed, however long its own fetch takes", "node TestNodeCountsWhatANeighbourHasMissedWhileItStillFetchesFromIt"},
 	{"inquiry-refund", "Only questions that bring no answer are held to a hundredth of a link", "node TestQuestionsThatAreAnsweredAreNotHeldToThatShare"},
 	{"call-again", "A turn at a hub can end before a node is current, or has heard that its message has passed", "node TestDependantCallsAgainUntilItHasHeardThatItsMessagePassed"},

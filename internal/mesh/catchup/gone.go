@@ -8,6 +8,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/reconcile"
 	"floodlight.example/floodlight/internal/mesh/wire"
+	"floodlight.example/floodlight/internal/support/mark"
 )
 
 // denial is a key that some links are to be told that the node has no body for.
@@ -43,7 +44,7 @@ func (c *CatchUp) tellDenied() {
 // answer replies to an ask from a set, and gives apart the keys that the node has no body for. It fails
 // while the disk cannot read its keys.
 func (c *CatchUp) answer(set reconcile.Set, ask wire.Part) (answer wire.Answer, gone []message.Key, ok bool) {
-	ok = c.store.Try(func() { answer = reconcile.Answer(set, ask) }) == nil
+	ok = c.store.Try(func() { answer = c.answerFrom(set, ask) }) == nil
 	answer.Keys = slices.DeleteFunc(answer.Keys, func(key message.Key) bool {
 		held := c.holdings.Holds(key)
 		if !held {
@@ -52,6 +53,18 @@ func (c *CatchUp) answer(set reconcile.Set, ask wire.Part) (answer wire.Answer, 
 		return !held
 	})
 	return answer, gone, ok
+}
+
+// answerFrom has a neighbour that remembers more keys ask again without those. Its search would otherwise go down to the
+// edge of what the node has forgotten, every time.
+func (c *CatchUp) answerFrom(set reconcile.Set, ask wire.Part) wire.Answer {
+	span := c.holdings.Outlook().Forgotten[ask.Lo.Kind()&1]
+	if edge := span.Hi(); !ask.Had && ask.Lo.Compare(edge) < 0 && edge.Compare(ask.Hi) < 0 && mark.On("ask-above-forgotten") {
+		if rest, is := reconcile.Above(set, ask, edge); is {
+			return wire.Answer{Parts: []wire.Part{rest}}
+		}
+	}
+	return reconcile.Answer(set, ask)
 }
 
 // AnswerHeld replies to an ask of a seek.

@@ -272,3 +272,26 @@ func TestNoTurnWaitsForARecallThoughTheNodeIsNotCurrentUntilItEnds(t *testing.T)
 		t.Error("it is not current in the end")
 	}
 }
+
+func TestSearchOfAForgetfulNodeDoesNotGoDownToTheEdgeOfWhatItRemembers(t *testing.T) {
+	t.Parallel()
+	r, from, all := smallForgetfulRig(t)
+	from.leave()
+	last := all[len(all)-1]
+	asker := r.link(0, all[:len(all)-1]...)
+	r.run(10 * time.Second)
+	asker.session.Start()
+	if r.run(5 * time.Second); !asker.disk.Has(last.Key) {
+		t.Fatal("it has not found what was new")
+	}
+	parts := 0
+	asker.overhear = func(t wire.Type, payload []byte) {
+		if a, err := wire.ParseAnswer(payload); t == wire.TypeAnswer && err == nil {
+			parts += len(a.Parts)
+		}
+	}
+	asker.session.Start()
+	if r.run(5 * time.Second); !asker.session.Idle() || parts > 2 {
+		t.Errorf("a search that finds nothing has ended: %t, after %d parts", asker.session.Idle(), parts)
+	}
+}

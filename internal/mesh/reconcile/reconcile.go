@@ -79,6 +79,13 @@ func answer(set Set, ask wire.Part) wire.Answer {
 	return a
 }
 
+// Above returns the part of an ask from a key up. It reports whether all of the set's keys are there, and are fewer than the asker's.
+func Above(set Set, ask wire.Part, edge message.Key) (rest wire.Part, is bool) {
+	rest.Range = wire.Range{Lo: edge, Hi: ask.Hi}
+	rest.Summary = summarise(set, rest.Range)
+	return rest, 0 < rest.Count && rest.Count < ask.Count && summarise(set, wire.Range{Lo: ask.Lo, Hi: edge}).Count == 0
+}
+
 // cuts says how to split a range: the keys in the top part, the growth from each part to the next, and
 // the most parts, of which the last takes what is left.
 type cuts struct{ size, growth, most int }
