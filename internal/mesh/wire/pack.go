@@ -95,13 +95,22 @@ func (p *Packer) list(key []byte, packs bool) (back uint16, listed bool) {
 // Unpacker is the receiving end of one link. The zero Unpacker is ready.
 type Unpacker struct {
 	origins []unique.Handle[origin] // a ring; links share the keys
+	copies  []origin                // in its place, unless that is nil; see Unshared
 	listed  int
 	seconds uint32
 	earlier *Unpacker // see Fork
 }
 
+// Unshared returns an Unpacker that keeps its own copies of the keys, in up to 32 KB. To share them costs a seventh
+// of taking a message in, and pays only where a process has thousands of links.
+func Unshared() Unpacker { return Unpacker{copies: []origin{}} }
+
 // Fork returns an Unpacker that reads on from here, and leaves this one as it is.
-func (u *Unpacker) Fork() Unpacker { return Unpacker{seconds: u.seconds, earlier: u} }
+func (u *Unpacker) Fork() Unpacker {
+	fork := Unshared()
+	fork.seconds, fork.earlier = u.seconds, u
+	return fork
+}
 
 // Parse is ParseMessage for the link's next message record. It builds the message in scratch.
 func (u *Unpacker) Parse(payload, scratch []byte) (age time.Duration, raw []byte, err error) {
@@ -150,10 +159,10 @@ func headBytes(first byte) int {
 // appendHead appends a message's first restAt bytes.
 func (u *Unpacker) appendHead(to, sent []byte) (_ []byte, listed bool) {
 	if sent[0] < packedBit>>8 {
-		if key := unique.Make(origin(sent[originAt:])); u.listed < listedOrigins {
-			u.origins = append(u.origins, key)
+		if key := origin(sent[originAt:]); u.copies != nil {
+			u.copies = putInRing(u.copies, u.listed, key)
 		} else {
-			u.origins[u.listed%listedOrigins] = key
+			u.origins = putInRing(u.origins, u.listed, unique.Make(key))
 		}
 		u.listed, u.seconds = u.listed+1, binary.BigEndian.Uint32(sent[timeAt:])
 		return append(append(to, sent[0]&^compactFlag), sent[1:restAt]...), true
@@ -170,8 +179,18 @@ func (u *Unpacker) appendHead(to, sent []byte) (_ []byte, listed bool) {
 	return append(to, key[:]...), listed
 }
 
+func putInRing[T any](ring []T, number int, value T) []T {
+	if number < listedOrigins {
+		return append(ring, value)
+	}
+	ring[number%listedOrigins] = value
+	return ring
+}
+
 func (u *Unpacker) origin(back int) (key origin, listed bool) {
 	switch {
+	case back < u.listed && u.copies != nil:
+		return u.copies[(u.listed-1-back)%listedOrigins], true
 	case back < u.listed:
 		return u.origins[(u.listed-1-back)%listedOrigins].Value(), true
 	case u.earlier != nil:

@@ -40,8 +40,12 @@ func carry(t *testing.T, p *wire.Packer, u *wire.Unpacker, m *message.Message) i
 
 // The run is long enough for the list to turn over many times, and for its count to wrap.
 func TestEveryPackedMessageComesBackWhole(t *testing.T) {
+	t.Run("shared", func(t *testing.T) { comesBackWhole(t, wire.Unpacker{}) })
+	t.Run("unshared", func(t *testing.T) { comesBackWhole(t, wire.Unshared()) })
+}
+
+func comesBackWhole(t *testing.T, u wire.Unpacker) {
 	var p wire.Packer
-	var u wire.Unpacker
 	const count = 200_000
 	random, saved := rand.New(rand.NewPCG(1, 0)), 0
 	for i := range count {
