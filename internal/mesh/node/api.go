@@ -57,6 +57,8 @@ type SendRequest struct {
 	IdempotencyKey string // empty for none
 	UnixSeconds    int64
 	MostWaiting    int // status messages that may wait for room, this one included; zero for no limit
+	// Signed, if set, is shown a message that is no retry, before it is written. It must not call the node.
+	Signed func(*message.Message)
 }
 
 // MeshFullError refuses a status because saved messages are on course to miss their deadline.

@@ -28,14 +28,16 @@ func (n *Node) Send(now time.Duration, req SendRequest) error {
 		return err
 	}
 	send := part.Send{Message: m, Ticket: req.Ticket, At: now}
-	switch repeated, err := n.custody.Repeated(send); {
-	case repeated || err != nil:
+	if repeated, err := n.custody.Repeated(send); repeated || err != nil {
 		return err
-	case req.Kind == message.Status:
-		return n.admission.Offer(send, req.MostWaiting)
-	default:
-		return n.custody.Save(send)
 	}
+	if req.Signed != nil {
+		req.Signed(m)
+	}
+	if req.Kind == message.Status {
+		return n.admission.Offer(send, req.MostWaiting)
+	}
+	return n.custody.Save(send)
 }
 
 // Adopt takes a message that came by another way than a link, such as a gateway, and was sent about age ago.
