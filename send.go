@@ -51,39 +51,69 @@ type WaitLimits struct {
 }
 
 // SendLimited is Send with limits on the wait of a status.
-func (n *Node) SendLimited(ctx context.Context, kind Kind, body []byte, idempotencyKey string, limits WaitLimits) (id ID, err error) {
+func (n *Node) SendLimited(ctx context.Context, kind Kind, body []byte, idempotencyKey string, limits WaitLimits) (ID, error) {
 	if kind != KindSOS && kind != KindStatus {
 		return ID{}, ErrKind
 	}
+	return n.send(ctx, node.SendRequest{Kind: kind, Body: body, IdempotencyKey: idempotencyKey, MostWaiting: limits.Most}, limits, nil)
+}
+
+// PartKey is the idempotency key of the parts that SendWithParts saves.
+const PartKey = "part"
+
+// SendWithParts is Send for an SOS that further ones complete, which name it by its id. They follow it in the same
+// write, so a program that dies leaves all or none. parts makes their bodies, unless this is a retry. It must be
+// quick, and must not call the node.
+//
+// A part that is refused, as by a full disk, does not hold the SOS back. Repeats, with PartKey, says which are saved.
+func (n *Node) SendWithParts(ctx context.Context, body []byte, idempotencyKey string, parts func(first Message) [][]byte) (ID, error) {
+	return n.send(ctx, node.SendRequest{Kind: KindSOS, Body: body, IdempotencyKey: idempotencyKey}, WaitLimits{}, parts)
+}
+
+func (n *Node) send(ctx context.Context, request node.SendRequest, limits WaitLimits, parts func(Message) [][]byte) (id ID, err error) {
 	err = n.withRoom(ctx, func() (err error) {
-		id, err = n.trySend(ctx, kind, body, idempotencyKey, limits)
+		id, err = n.trySend(ctx, request, limits, parts)
 		return err
 	})
 	n.noteRefusal(err)
 	return id, err
 }
 
-func (n *Node) trySend(ctx context.Context, kind Kind, body []byte, idempotencyKey string, limits WaitLimits) (ID, error) {
+// beginSend gives a request its ticket, and hands it to the core.
+func (n *Node) beginSend(request *node.SendRequest, word Word, answer chan<- saved) (err error) {
+	n.lastTicket++
+	request.Ticket, request.UnixSeconds = n.lastTicket, n.dateOf(word)
+	if request.Signer, err = n.signerFor(*request, word); err != nil {
+		return err
+	}
+	n.senders[request.Ticket] = answer
+	if err = n.core.Send(n.now(), *request); err != nil {
+		delete(n.senders, request.Ticket)
+	}
+	return err
+}
+
+func (n *Node) trySend(ctx context.Context, request node.SendRequest, limits WaitLimits, parts func(Message) [][]byte) (ID, error) {
 	if err := ctx.Err(); err != nil {
 		return ID{}, err
 	}
-	request := node.SendRequest{
-		Kind: kind, Body: body, IdempotencyKey: idempotencyKey, MostWaiting: limits.Most,
+	var rest [][]byte
+	if parts != nil {
+		request.Signed = func(m *message.Message) { rest = parts(export(m)) }
 	}
-	answer, word := make(chan saved, 1), n.wordOf(body)
-	begin := func() (err error) {
-		n.lastTicket++
-		request.Ticket, request.UnixSeconds = n.lastTicket, n.dateOf(word)
-		if request.Signer, err = n.signerFor(request, word); err != nil {
+	answer, word := make(chan saved, 1), n.wordOf(request.Body)
+	begin := func() error {
+		if err := n.beginSend(&request, word, answer); err != nil {
 			return err
 		}
-		n.senders[request.Ticket] = answer
-		if err = n.core.Send(n.now(), request); err != nil {
-			delete(n.senders, request.Ticket)
+		for _, body := range rest {
+			if n.beginSend(&node.SendRequest{Kind: KindSOS, Body: body, IdempotencyKey: PartKey}, n.wordOf(body), make(chan saved, 1)) != nil {
+				break
+			}
 		}
-		return err
+		return nil
 	}
-	if err := n.callInCrowd(kind, begin); err != nil {
+	if err := n.callInCrowd(request.Kind, begin); err != nil {
 		return ID{}, err
 	}
 	var overdue <-chan time.Time

@@ -252,3 +252,19 @@ func TestASealedAnswerIsWholeOnceAndItsSendersOwn(t *testing.T) {
 		}
 	})
 }
+
+func TestACallAndItsUpdateNeedNoSecondWriteForTheirSealedParts(t *testing.T) {
+	inSealingParish(t, func(p *parish) {
+		caller := p.add()
+		p.settle()
+		dying := act.NewWriter(&failing{Node: caller.Node}, caller.Index)
+		saved, err := dying.Call(p.t.Context(), speaker(""), private, "")
+		if p.settle(); err != nil || !p.desk.reads(saved.ID) {
+			t.Fatalf("the desk lacks her words: %v", err)
+		}
+		_, err = dying.Act(p.t.Context(), saved.ID, speaker(""), call.Intent{Act: call.Update, Text: "Now in the attic"}, "")
+		if p.settle(); err != nil || !strings.Contains(fmt.Sprint(p.desk.row(saved.ID).Updates), "attic") {
+			t.Errorf("the desk lacks her update: %v", err)
+		}
+	})
+}

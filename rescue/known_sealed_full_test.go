@@ -3,6 +3,7 @@
 package rescue_test
 
 import (
+	"context"
 	"errors"
 	"testing"
 
@@ -12,13 +13,20 @@ import (
 	"floodlight.example/floodlight/internal/support/knownbug"
 )
 
-// Her node saves the call and dies, and nobody repeats the request.
+// torn saves a call without its parts.
+type torn struct{ *failing }
+
+func (n torn) SendWithParts(ctx context.Context, body []byte, key string, _ func(floodlight.Message) [][]byte) (floodlight.ID, error) {
+	return n.Send(ctx, floodlight.KindSOS, body, key)
+}
+
+// A power cut or a full disk leaves only the call, and nobody repeats the request.
 func TestKnownBugACallReachesTheDeskWithoutItsSealedPart(t *testing.T) {
 	var symptom error
 	inSealingParish(t, func(p *parish) {
 		caller := p.add()
 		p.settle()
-		dying := act.NewWriter(&failing{Node: caller.Node, left: 1}, caller.Index)
+		dying := act.NewWriter(torn{&failing{Node: caller.Node, left: 1}}, caller.Index)
 		if _, err := dying.Call(p.t.Context(), speaker(""), private, "key"); !errors.Is(err, act.ErrPartlySaved) {
 			return
 		}

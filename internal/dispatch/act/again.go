@@ -52,7 +52,7 @@ func (w *Writer) CallAgainFrom(ctx context.Context, old call.Call, who call.Spea
 			continue
 		}
 		if try, again := who.Tried(c.AsSent().Spoke, r.reader); again {
-			if err := w.sealRest(ctx, asSent(try, r.posts), in, &old, r.posts); err != nil {
+			if err := w.sealRest(ctx, asSent(try, r.posts), secrets{in: in, old: &old}, r.posts); err != nil {
 				return Saved{}, err
 			} else if try.Sealed != "" {
 				in, _ = w.opened(in, &old, key)
@@ -81,10 +81,7 @@ func (w *Writer) CallAgainFrom(ctx context.Context, old call.Call, who call.Spea
 	if key != "" { // its id must not depend on what the node has of the old call, so that follows it
 		taken = new(lost(id))
 	}
-	first, retry, err := w.call(ctx, taken, who, key, open)
-	if err == nil {
-		err = w.sealCall(ctx, first, in, &old, retry)
-	}
+	first, err := w.call(ctx, taken, who, key, secrets{in: in, old: &old}, open)
 	switch {
 	case err != nil:
 		return Saved{}, err

@@ -69,7 +69,7 @@ func (w *Writer) sendWhole(ctx context.Context, bodies [][]byte) error {
 
 func (w *Writer) sendEach(ctx context.Context, bodies [][]byte) (rest [][]byte, _ error) {
 	for i, body := range bodies {
-		if _, err := (*w.save.Load())(ctx, floodlight.KindSOS, body, OfficialKey); err != nil {
+		if _, err := (*w.save.Load())(ctx, floodlight.KindSOS, body, OfficialKey, Sealed{}); err != nil {
 			return bodies[i:], err
 		}
 	}

@@ -88,6 +88,11 @@ func (disk) Wait(context.Context, floodlight.Cursor) error { return floodlight.E
 
 func (disk) RoomForSOS(int) error { return nil }
 
+// SendWithParts leaves the parts to its caller, as a full disk would.
+func (d disk) SendWithParts(ctx context.Context, body []byte, key string, _ func(floodlight.Message) [][]byte) (floodlight.ID, error) {
+	return d.Send(ctx, floodlight.KindSOS, body, key)
+}
+
 func (d disk) Send(_ context.Context, kind floodlight.Kind, body []byte, key string) (floodlight.ID, error) {
 	if d.node.failsIn--; d.node.failsIn == 0 {
 		return floodlight.ID{}, floodlight.ErrDiskFull

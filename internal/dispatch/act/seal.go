@@ -55,23 +55,59 @@ func (w *Writer) waysToCall(in call.Intent, key string) []call.Intent {
 	}
 }
 
-// sealCall sends the sealed part of a first message. A retry sends none if the call has it.
-func (w *Writer) sealCall(ctx context.Context, first call.Post, in call.Intent, old *call.Call, retry bool) error {
+// secrets is all that a caller has said, of which her message hides some.
+type secrets struct {
+	in    call.Intent
+	old   *call.Call // that her call takes over from
+	parts [][]byte   // once they have been sealed
+}
+
+func (s *secrets) seal(body call.Body, of floodlight.Message, secret seal.Secret, offices []seal.Public) error {
+	pieces, err := call.ComposeSealed(cmp.Or(body.Call, of.ID), of, s.in.Beside(body, s.old), secret, offices)
+	s.parts = nil
+	for _, piece := range pieces {
+		s.parts = append(s.parts, piece.Encode())
+	}
+	return err
+}
+
+// partsOf asks the node beforehand for all that it takes to seal. It leaves any failure for sealRest to tell.
+func (w *Writer) partsOf(body call.Body, hidden *secrets) func(floodlight.Message) [][]byte {
+	status, offices, own := w.node.Status(), officesFor(w.index.CountySoFar(), hidden.in), map[string]seal.Secret{}
+	for _, key := range append(status.Former, status.Identity) {
+		if secret, has := w.index.Secret(key); has {
+			own[string(key)] = secret
+		}
+	}
+	return func(of floodlight.Message) [][]byte {
+		if secret, has := own[string(of.Origin)]; !has || offices == nil || hidden.seal(body, of, secret, offices) != nil {
+			hidden.parts = nil
+		}
+		return hidden.parts
+	}
+}
+
+// sealCall is sealRest for a first message. A retry sends no part if the call has it.
+func (w *Writer) sealCall(ctx context.Context, first call.Post, hidden secrets, retry bool) error {
 	var r record
 	if retry && first.Sealed != "" {
 		r, _ = w.read(ctx, first.Message.ID, time.Now().Add(pleaPatience)) // a second part does no harm
 	}
-	return w.sealRest(ctx, first, in, old, r.posts)
+	return w.sealRest(ctx, first, hidden, r.posts)
 }
 
-// sealRest sends what a saved message lacks of an intent, unless that is among some posts. No ration holds it back.
-func (w *Writer) sealRest(ctx context.Context, saved call.Post, in call.Intent, old *call.Call, posts []call.Post) error {
+// sealRest sends what a saved message hides, unless that went with it or is among some posts. No ration holds it back.
+func (w *Writer) sealRest(ctx context.Context, saved call.Post, hidden secrets, posts []call.Post) (err error) {
 	if saved.Sealed == "" {
 		return nil
 	}
-	pieces, err := w.piecesOf(saved, in, old, posts)
-	for i := 0; i < len(pieces) && err == nil; i++ {
-		_, err = w.node.Send(context.WithoutCancel(ctx), floodlight.KindSOS, pieces[i].Encode(), "")
+	if hidden.parts == nil {
+		err = w.sealAfterwards(saved, &hidden, posts)
+	}
+	for _, part := range hidden.parts {
+		if err == nil && !w.node.Repeats(floodlight.KindSOS, part, floodlight.PartKey) {
+			_, err = w.node.Send(context.WithoutCancel(ctx), floodlight.KindSOS, part, floodlight.PartKey)
+		}
 	}
 	if err != nil {
 		return partlySaved(fmt.Errorf("the call has gone out without its sealed details: %w", err))
@@ -79,20 +115,20 @@ func (w *Writer) sealRest(ctx context.Context, saved call.Post, in call.Intent, 
 	return nil
 }
 
-func (w *Writer) piecesOf(saved call.Post, in call.Intent, old *call.Call, posts []call.Post) ([]call.Body, error) {
+func (w *Writer) sealAfterwards(saved call.Post, hidden *secrets, posts []call.Post) error {
 	of, _, held := w.node.Find(saved.Message.ID)
 	if held && call.HasSealedPart(of, posts) {
-		return nil, nil
+		return nil
 	}
 	var secret seal.Secret
 	if held {
 		secret, held = w.index.Secret(of.Origin)
 	}
-	offices := officesFor(w.index.County(), in)
+	offices := officesFor(w.index.County(), hidden.in)
 	if !held || offices == nil {
-		return nil, errors.New("the node cannot find its key, or the county's")
+		return errors.New("the node cannot find its key, or the county's")
 	}
-	return call.ComposeSealed(savedOf(saved).Call, of, in.Beside(saved.Body, old), secret, offices)
+	return hidden.seal(saved.Body, of, secret, offices)
 }
 
 // isAnswer reports whether a body from Compose is a helper's or a desk's, and not the caller's own.

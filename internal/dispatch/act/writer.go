@@ -31,6 +31,7 @@ type Node interface {
 	RoomForSOS(count int) error
 	Wait(ctx context.Context, after floodlight.Cursor) error
 	Send(ctx context.Context, kind floodlight.Kind, body []byte, idempotencyKey string) (floodlight.ID, error)
+	SendWithParts(ctx context.Context, body []byte, idempotencyKey string, parts func(floodlight.Message) [][]byte) (floodlight.ID, error)
 }
 
 // Writer speaks for one node and the phones that it serves. Its methods may be called from any goroutine.
@@ -76,27 +77,35 @@ func NewWriter(node Node, index *index.Index) *Writer {
 	return w
 }
 
-// Send is like Node.Send, and saves the sealed words of an answer first. They say nothing without it, so it is saved whole or not at all.
-type Send = func(ctx context.Context, kind floodlight.Kind, body []byte, idempotencyKey string, words ...[]byte) (floodlight.ID, error)
+// Send is like Node.Send, and saves what is sealed beside the message.
+type Send = func(ctx context.Context, kind floodlight.Kind, body []byte, idempotencyKey string, sealed Sealed) (floodlight.ID, error)
+
+// Sealed is what goes beside a message, if anything.
+type Sealed struct {
+	// Words are an answer's, and go first. They say nothing without it, so it is saved whole or not at all.
+	Words [][]byte
+	// Parts makes a caller's, which name her message, and so follow it in the same write.
+	Parts func(floodlight.Message) [][]byte
+}
+
+// Save sends those around a message. alone sends one that has no Parts.
+func (s Sealed) Save(ctx context.Context, node Node, body []byte, key string, alone func() (floodlight.ID, error)) (floodlight.ID, error) {
+	for _, part := range s.Words {
+		if _, err := node.Send(ctx, floodlight.KindSOS, part, ""); err != nil {
+			return floodlight.ID{}, err
+		}
+	}
+	if s.Parts != nil {
+		return node.SendWithParts(ctx, body, key, s.Parts)
+	}
+	return alone()
+}
 
 // Directly is the Send that refuses nothing of its own accord.
 func Directly(node Node) Send {
-	return func(ctx context.Context, kind floodlight.Kind, body []byte, key string, words ...[]byte) (floodlight.ID, error) {
-		if err := SendWords(ctx, node, words); err != nil {
-			return floodlight.ID{}, err
-		}
-		return node.Send(ctx, kind, body, key)
+	return func(ctx context.Context, kind floodlight.Kind, body []byte, key string, sealed Sealed) (floodlight.ID, error) {
+		return sealed.Save(ctx, node, body, key, func() (floodlight.ID, error) { return node.Send(ctx, kind, body, key) })
 	}
-}
-
-// SendWords is the first half of a Send.
-func SendWords(ctx context.Context, node Node, words [][]byte) error {
-	for _, part := range words {
-		if _, err := node.Send(ctx, floodlight.KindSOS, part, ""); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // SendThrough has each further message go by way of send, which may refuse it. It is given the context of the act.
@@ -121,10 +130,7 @@ func (w *Writer) Call(ctx context.Context, who call.Speaker, in call.Intent, key
 	if in.MaySeal() {
 		ways = w.waysToCall(in, key)
 	}
-	first, retry, err := w.call(ctx, nil, who, key, ways...)
-	if err == nil {
-		err = w.sealCall(ctx, first, in, nil, retry)
-	}
+	first, err := w.call(ctx, nil, who, key, secrets{in: in}, ways...)
 	if err != nil {
 		return Saved{}, err
 	}
@@ -132,8 +138,8 @@ func (w *Writer) Call(ctx context.Context, who call.Speaker, in call.Intent, key
 }
 
 // call goes the first of some ways, unless it is the retry of a call that went another.
-func (w *Writer) call(ctx context.Context, old *call.Call, who call.Speaker, key string, ways ...call.Intent) (first call.Post, retry bool, err error) {
-	in := ways[0]
+func (w *Writer) call(ctx context.Context, old *call.Call, who call.Speaker, key string, hidden secrets, ways ...call.Intent) (first call.Post, err error) {
+	in, retry := ways[0], false
 	who = who.Salted(key, in)
 	var body call.Body
 	for _, way := range ways {
@@ -147,14 +153,17 @@ func (w *Writer) call(ctx context.Context, old *call.Call, who call.Speaker, key
 		}
 	}
 	if err != nil {
-		return call.Post{}, false, err
+		return call.Post{}, err
 	}
-	saved, err := w.send(ctx, body, key)
-	if named := (call.Body{Name: cmp.Or(body.Name, in.Whole().Name), Device: body.Device}); err == nil && call.IsGuest(body.Device) && named.Name != "" &&
+	first, err = w.sendSealed(ctx, body, key, &hidden)
+	if err != nil {
+		return call.Post{}, err
+	}
+	if named := (call.Body{Name: cmp.Or(body.Name, in.Whole().Name), Device: body.Device}); call.IsGuest(body.Device) && named.Name != "" &&
 		body.Exercise == "" && !body.ForOther && len(w.node.Status().Former) > 0 {
 		go w.strikeFormerCheckIns(context.Background(), who, named)
 	}
-	return call.Post{Body: body, Message: floodlight.Message{ID: saved.ID}}, retry, err
+	return first, w.sealCall(ctx, first, hidden, retry)
 }
 
 // AsFirstTried composes a body that is to be sent with a key. Its id covers the speaker's device and the
@@ -220,7 +229,7 @@ func (w *Writer) turnOf(tag uint64) (done func()) {
 func (w *Writer) act(ctx context.Context, id floodlight.ID, who call.Speaker, in call.Intent, until time.Time, grouped bool) (Saved, error) {
 	r, err := w.read(ctx, id, until)
 	if try, again := w.tried(who, r); err != nil || again {
-		return savedOf(try), cmp.Or(err, w.sealRest(ctx, try, in, nil, r.posts))
+		return savedOf(try), cmp.Or(err, w.sealRest(ctx, try, secrets{in: in}, r.posts))
 	}
 	who.Run, who.Resumes, who.Partial = call.NewRun(), func(s call.Stamp) bool { return w.resume(id, s) }, r.partial
 	if len(r.reader.Former) > 0 && (in.Act.Claims() || in.Act == call.Withdraw) && in.Side != call.AsCaller {
@@ -247,12 +256,14 @@ func (w *Writer) act(ctx context.Context, id floodlight.ID, who call.Speaker, in
 	if err := w.sendOutOfTurn(ctx, id, others); err != nil {
 		return Saved{}, err
 	}
-	saved, err := w.send(ctx, body, "")
+	hidden := secrets{in: in}
+	sent, err := w.sendSealed(ctx, body, "", &hidden)
 	if err != nil && len(others) > 0 {
 		return Saved{}, partlySaved(err)
 	} else if err != nil {
 		return Saved{}, err
 	}
+	saved := savedOf(sent)
 	if body.Stamp.N > 0 {
 		w.remember(id, body.Stamp)
 	}
@@ -260,7 +271,7 @@ func (w *Writer) act(ctx context.Context, id floodlight.ID, who call.Speaker, in
 		w.noteUnproved(saved, who.Secret)
 		w.ProveEnds(context.Background()) // the call may have come meanwhile
 	}
-	return saved, w.sealRest(ctx, call.Post{Body: body, Message: floodlight.Message{ID: saved.ID}}, in, nil, nil)
+	return saved, w.sealRest(ctx, sent, hidden, nil)
 }
 
 // sendOutOfTurn lends a call's turn to its caller's updates, since a large row takes a sync for each of its calls.
@@ -322,9 +333,19 @@ func (w *Writer) remember(id floodlight.ID, s call.Stamp) {
 
 // send waits for the outcome even if ctx ends, so that a retry finds the message.
 func (w *Writer) send(ctx context.Context, body call.Body, key string) (Saved, error) {
-	id, err := (*w.save.Load())(context.WithoutCancel(ctx), floodlight.KindSOS, body.Encode(), key, body.SealedParts()...)
+	sent, err := w.sendSealed(ctx, body, key, nil)
 	if err != nil {
 		return Saved{}, err
 	}
-	return savedOf(call.Post{Body: body, Message: floodlight.Message{ID: id}}), nil
+	return savedOf(sent), nil
+}
+
+// sendSealed also saves what a caller's message hides. sealRest must follow, for whatever the disk has refused of that.
+func (w *Writer) sendSealed(ctx context.Context, body call.Body, key string, hidden *secrets) (call.Post, error) {
+	sealed := Sealed{Words: body.SealedParts()}
+	if hidden != nil && body.Sealed != "" {
+		sealed.Parts = w.partsOf(body, hidden)
+	}
+	id, err := (*w.save.Load())(context.WithoutCancel(ctx), floodlight.KindSOS, body.Encode(), key, sealed)
+	return call.Post{Body: body, Message: floodlight.Message{ID: id}}, err
 }

@@ -84,9 +84,14 @@ func (x *Index) County() County {
 	}
 	w.mu.Unlock()
 	w.wait(patience)
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.county
+	return x.CountySoFar()
+}
+
+// CountySoFar does not look at history.
+func (x *Index) CountySoFar() County {
+	x.county.mu.Lock()
+	defer x.county.mu.Unlock()
+	return x.county.county
 }
 
 // wait returns when the look under way has ended, if there is one.

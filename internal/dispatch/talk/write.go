@@ -96,7 +96,7 @@ func (w *Writer) write(ctx context.Context, device string, id call.Crew, compose
 	})
 	err = cmp.Or(readErr, err)
 	for i := 0; i < len(bodies) && err == nil; i++ {
-		_, err = w.send(context.WithoutCancel(ctx), floodlight.KindSOS, bodies[i].Encode(), "")
+		_, err = w.send(context.WithoutCancel(ctx), floodlight.KindSOS, bodies[i].Encode(), "", act.Sealed{})
 	}
 	return err
 }

@@ -98,7 +98,7 @@ func (s *server) answerQuestion(w http.ResponseWriter, r *http.Request) error {
 		bodies = found[i].End(s.calls.Now())
 	}
 	for _, body := range bodies {
-		if _, err := s.sender.Send(r.Context(), floodlight.KindSOS, body, ""); err != nil {
+		if _, err := s.sender.Send(r.Context(), floodlight.KindSOS, body, "", act.Sealed{}); err != nil {
 			return err
 		}
 	}

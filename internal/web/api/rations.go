@@ -24,12 +24,12 @@ type rationed struct {
 	saved   func(context.Context, floodlight.ID, floodlight.Kind, []byte)
 }
 
-func (n rationed) Send(ctx context.Context, kind floodlight.Kind, body []byte, key string, words ...[]byte) (floodlight.ID, error) {
-	return n.SendLimited(ctx, kind, body, key, floodlight.WaitLimits{}, words...)
+func (n rationed) Send(ctx context.Context, kind floodlight.Kind, body []byte, key string, sealed act.Sealed) (floodlight.ID, error) {
+	return n.SendLimited(ctx, kind, body, key, floodlight.WaitLimits{}, sealed)
 }
 
-// SendLimited counts an answer and its sealed words as one message.
-func (n rationed) SendLimited(ctx context.Context, kind floodlight.Kind, body []byte, key string, limits floodlight.WaitLimits, words ...[]byte) (id floodlight.ID, err error) {
+// SendLimited counts a message and what is sealed beside it as one.
+func (n rationed) SendLimited(ctx context.Context, kind floodlight.Kind, body []byte, key string, limits floodlight.WaitLimits, sealed act.Sealed) (id floodlight.ID, err error) {
 	if visitOf(ctx).role.Guest() && call.Parse(body).Device == "" {
 		return id, malformed("readers would take that for the node's own words; a reply needs the id of a call")
 	}
@@ -42,7 +42,7 @@ func (n rationed) SendLimited(ctx context.Context, kind floodlight.Kind, body []
 			return id, refusal
 		}
 		defer func() { settle(err == nil) }()
-		giveBack, refusal := n.rations.shares.take(from.address, slices.Concat(append(words, body)...), n.RoomForSOS)
+		giveBack, refusal := n.rations.shares.take(from.address, slices.Concat(append(sealed.Words, body)...), n.RoomForSOS)
 		if refusal != nil && !n.Repeats(kind, body, key) {
 			return id, refusal
 		}
@@ -52,10 +52,8 @@ func (n rationed) SendLimited(ctx context.Context, kind floodlight.Kind, body []
 			}
 		}()
 	}
-	if err := act.SendWords(ctx, n.Node, words); err != nil {
-		return id, err
-	}
-	if id, err = n.Node.SendLimited(ctx, kind, body, key, limits); err == nil {
+	alone := func() (floodlight.ID, error) { return n.Node.SendLimited(ctx, kind, body, key, limits) }
+	if id, err = sealed.Save(ctx, n.Node, body, key, alone); err == nil {
 		n.saved(ctx, id, kind, body)
 	}
 	return id, err

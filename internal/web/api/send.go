@@ -14,6 +14,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/internal/dispatch/act"
 	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/web/api/schema"
 	"floodlight.example/floodlight/internal/web/gate"
@@ -59,7 +60,7 @@ func (s *server) save(w http.ResponseWriter, r *http.Request, kind floodlight.Ki
 	if kind == floodlight.KindStatus {
 		limits.Until = gate.ArrivalOf(r).Add(decideWithin)
 	}
-	id, err := s.sender.SendLimited(context.WithoutCancel(r.Context()), kind, body, key, limits)
+	id, err := s.sender.SendLimited(context.WithoutCancel(r.Context()), kind, body, key, limits, act.Sealed{})
 	if err != nil {
 		return err
 	}
