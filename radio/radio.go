@@ -28,6 +28,7 @@ type Limits struct {
 	FrameBytes    int  // largest frame
 	BeaconBytes   int  // largest beacon
 	BitsPerSecond int  // nominal rate, shared by all links and both directions
+	Routed        bool // see Medium
 	// Battery says that the device runs on one. The node then lets it sleep, and leaves it to the
 	// radio to find dead links. It is the one limit that may change.
 	Battery bool
@@ -46,12 +47,13 @@ type MediumID uint8
 type Medium struct {
 	BitsPerSecond int  // nominal, or zero if the driver cannot tell
 	Apart         bool // each link has a rate of its own, in each direction; otherwise all share one
+	Routed        bool // a link may cross other networks, whose routers can pass its first bytes far faster than the rest
 }
 
 // Medium describes one of the radio's media. An id that is out of range stands for the first.
 func (l Limits) Medium(id MediumID) Medium {
 	if id == 0 || id >= MaxMedia {
-		return Medium{BitsPerSecond: l.BitsPerSecond}
+		return Medium{BitsPerSecond: l.BitsPerSecond, Routed: l.Routed}
 	}
 	return l.Others[id-1]
 }

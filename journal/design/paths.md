@@ -69,6 +69,23 @@ Switching off `named-peers` or `surveys` changed nothing that 16 seeds can show.
 
 **Many names.** If every node named all eight beyond the line, 49 links crossed and 11 carried every message, since no slot was left for a near link. A node that names three or more now only tries each, once in ten minutes: 1 to 4 links cross, on 8 seeds. To count only names that are known to be far changed nothing, since a node with no near link cannot tell. With two names each, about 24 links still cross, and one carries the messages.
 
+## A line that comes up to a backlog
+
+The outside check joined an empty node to one with 700 messages, over a real line of 10 or 20 kbit/s. **Nothing crossed, SOS included, in most runs of a minute.** Every earlier trial had linked first and loaded later.
+The holder put a page of keys and up to 64 KB of messages on the line before its rate was known. The newcomer's bytes then waited for TCP's acknowledgements behind those, the link seemed silent, and the next one queued behind the last.
+A router that lets one packet through at once made it worse, since the first round trip then raised no doubt.
+
+| step, each on top of the last | one run at 10 kbit/s, behind such a router |
+| --- | --- |
+| A first window of 4 KB, a small first train, and 20 s of patience | 59 messages in 50 s, and the radio still closed the link |
+| A first window of 1,000 bytes, which lasts through the first survey | The link stayed up, but pages of keys drew the survey out to 30 s, and no message came in 45 |
+| The search waits for that survey (**kept**) | 68 in 50 s. At 20 kbit/s, 222 to 364 in three runs. No link closed |
+
+In the simulator a starved node then closed the line as useless on 18 draws of 120, so a line now has 30 s to bring news: 1 of 120. With no limit on the search's wait, a line of 2 kbit/s was dropped for not answering on 7 draws of 48.
+To survey every new link would be simpler, but a busy machine's stalls pass for a narrow path. Only a radio that says that it is routed does any of this, so phones' radios are as before.
+
+**Still wrong:** at 4 kbit/s behind such a router, a dial takes the path for a plain one, and [no link comes up](../bugs/open/thin-line-behind-a-shaper-never-links.md). A node whose only link is a line also spends up to a third of it on trains for a minute.
+
 ## What a liar can do
 
 By delaying its answers, a neighbour can make its link seem narrow. Only the radio then closes it, it is not blamed for pulls that it leaves unserved, and it can hold a pull of status for 8 s more. Its subtree gets a heartbeat every 8 s. A fresh SOS waits no longer for it, but [status can be refused](thin-lines.md#what-a-liar-can-do).

@@ -129,8 +129,8 @@ func New(cfg Config) (*Radio, error) {
 		Connect: r.connect, Listen: r.collect, Tick: r.announce, DialTicks: dialTicks, Admits: r.guests.admits, Lasting: len(cfg.Meet) > 0,
 		Limits: radio.Limits{
 			MaxLinks: cmp.Or(cfg.MaxLinks, DefaultMaxLinks), BeaconBytes: streams.BeaconBytes,
-			BitsPerSecond: cmp.Or(cfg.BitsPerSecond, DefaultBitsPerSecond),
-			Others:        [radio.MaxMedia - 1]radio.Medium{thinMedium - 1: {BitsPerSecond: thinBitsPerSecond, Apart: true}},
+			BitsPerSecond: cmp.Or(cfg.BitsPerSecond, DefaultBitsPerSecond), Routed: true,
+			Others: [radio.MaxMedia - 1]radio.Medium{thinMedium - 1: {BitsPerSecond: thinBitsPerSecond, Apart: true}},
 		},
 	})
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"floodlight.example/floodlight/internal/support/knownbug"
 	"floodlight.example/floodlight/radio/internal/streams"
 )
 
@@ -43,8 +44,8 @@ func TestNeitherEndOfAPathOfOverASecondRepeatsAPacketWithinItsRoundTrip(t *testi
 	waitsOut(t, 1300*time.Millisecond)
 }
 
-// overMirror runs a test in a namespace of its own, with the two ends of a connection that has crossed the mirror.
-func overMirror(t *testing.T, oneWay func(bytes int) time.Duration, test func(dialler, listener streams.Conn)) {
+// behindMirror runs a test in a namespace of its own. Its dials cross the mirror, and their other ends come as answered.
+func behindMirror(t *testing.T, oneWay func(bytes int) time.Duration, test func(dial func() (streams.Conn, error), answered <-chan streams.Conn)) {
 	t.Parallel()
 	if os.Getenv(insideVariable) == "" {
 		if unix.Access("/dev/net/tun", unix.W_OK) != nil {
@@ -64,19 +65,55 @@ func overMirror(t *testing.T, oneWay func(bytes int) time.Duration, test func(di
 	r.slowTicksLeft.Store(slowTicks)
 	s := must(bind(netip.MustParseAddrPort("10.9.0.1:4747"), 0))
 	defer s.Close()
-	answered := make(chan streams.Conn)
+	answered := make(chan streams.Conn, 1)
 	go func() {
-		conn := must(accept(s.tcp))
-		for r.readHello(conn) != nil { // the dial has given that attempt up
-			conn = must(accept(s.tcp))
+		for {
+			conn, err := accept(s.tcp)
+			if err != nil {
+				return
+			}
+			if r.readHello(conn) == nil { // or the dial has given that attempt up
+				answered <- conn
+				return
+			}
 		}
-		answered <- conn
 	}()
-	dialler := must(r.connect(t.Context(), endpoint{AddrPort: netip.MustParseAddrPort("10.9.0.2:4747")}, func() {}))
-	defer dialler.Close()
-	listener := <-answered
-	defer listener.Close()
-	test(dialler, listener)
+	test(func() (streams.Conn, error) {
+		return r.connect(t.Context(), endpoint{AddrPort: netip.MustParseAddrPort("10.9.0.2:4747")}, func() {})
+	}, answered)
+}
+
+// overMirror gives a test the two ends of one such connection.
+func overMirror(t *testing.T, oneWay func(bytes int) time.Duration, test func(dialler, listener streams.Conn)) {
+	behindMirror(t, oneWay, func(dial func() (streams.Conn, error), answered <-chan streams.Conn) {
+		dialler := must(dial())
+		defer dialler.Close()
+		listener := <-answered
+		defer listener.Close()
+		test(dialler, listener)
+	})
+}
+
+func TestKnownBugThinLineBehindAShaperNeverLinks(t *testing.T) {
+	const bytesPerSecond, burst = 500, 2 * time.Second
+	var free time.Time
+	shaped := func(bytes int) time.Duration {
+		if full := time.Now().Add(-burst); free.Before(full) {
+			free = full
+		}
+		free = free.Add(time.Duration(bytes) * time.Second / bytesPerSecond)
+		return max(time.Until(free), 0)
+	}
+	behindMirror(t, shaped, func(dial func() (streams.Conn, error), _ <-chan streams.Conn) {
+		conn, err := dial()
+		if err != nil { // the first may only find out what the path is
+			conn, err = dial()
+		}
+		if err == nil {
+			conn.Close()
+		}
+		knownbug.Shows(t, err)
+	})
 }
 
 // longestWait is the most that an end waits before it repeats a packet.

@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"floodlight.example/floodlight/internal/support/mark"
 	"floodlight.example/floodlight/radio"
 )
 
@@ -15,6 +16,8 @@ const (
 	queueFor = 2 * time.Second
 	// leastBytes is a short message and its upkeep.
 	leastBytes = 400
+	// firstBytes is the window of an untried path. It takes under a second at 10 kbit/s.
+	firstBytes = 1000
 	// frameBytes is about what a frame costs on a TCP path, with its acknowledgement.
 	frameBytes = 150
 	// Upkeep takes one part in upkeepAirtimes of a narrow path.
@@ -36,11 +39,13 @@ type Path struct {
 	Ceiling float64 // the medium's rate
 	Claimed float64 // by the neighbour, for its own end
 	Trips   Trips
+	Routed  bool // see radio.Medium
 
 	Marked        bool // as thin, by the operator
 	TheirThinness Thinness
 	Distant       bool // it leads to another site, and may be paid for by the byte
 
+	tried    bool
 	tooThin  bool
 	found    float64
 	measured float64 // zero unless that is far under the others
@@ -60,6 +65,13 @@ func (p *Path) told() float64 { return min(p.Ceiling, cmp.Or(p.Claimed, p.Ceilin
 
 // Narrow reports whether the path has been measured, and is far slower than the radios at its ends.
 func (p *Path) Narrow() bool { return p.measured > 0 && p.measured < narrowShare*p.told() }
+
+// Untried reports whether the path may be a slow line. A router's first round trips say nothing of that, and what is
+// put into its queue cannot be taken back. So such a path is loaded a little at a time, until a survey has ended.
+func (p *Path) Untried() bool { return p.Routed && !p.tried && mark.On("untried-paths") }
+
+// Trust says that the path has carried a load with no delay, and so needs no survey.
+func (p *Path) Trust() { p.tried = true }
 
 // NarrowRate is the rate of such a path, and zero for any other.
 func (p *Path) NarrowRate() float64 {
@@ -81,6 +93,9 @@ func (p *Path) Airtime(bytes int) time.Duration {
 
 // Window is the fewest unacknowledged bytes that the link is held to, given what that is on other paths.
 func (p *Path) Window(usual int) int {
+	if p.Untried() {
+		usual = firstBytes
+	}
 	if !p.Narrow() {
 		return usual
 	}

@@ -82,7 +82,7 @@ func (p *Path) Review(now, waited time.Duration) {
 }
 
 // EndSurvey leaves the path as it was last known.
-func (p *Path) EndSurvey(now time.Duration) { p.surveying, p.until = false, now+p.rest }
+func (p *Path) EndSurvey(now time.Duration) { p.surveying, p.tried, p.until = false, true, now+p.rest }
 
 // Timed takes the timing of a survey's last probe. While the survey goes on, it returns the padding to put ahead of the next.
 func (p *Path) Timed(now time.Duration, t Timing) (padding int) {

@@ -132,6 +132,7 @@ func (r *rig) Fellow(s link.Slot) bool                             { return r.at
 func (r *rig) Slow() bool                                          { return r.slow }
 func (r *rig) Piping(link.Slot) bool                               { return false }
 func (r *rig) AliveSince(s link.Slot, at time.Duration) bool       { return r.at(s).heardAt > at }
+func (r *rig) MayBeNarrow(link.Slot) bool                          { return false }
 func (r *rig) BridgeTrip(s link.Slot) time.Duration                { return r.at(s).trip }
 func (r *rig) Latest(message.Kind, int) []message.Key              { return r.stored }
 

@@ -137,6 +137,7 @@ const (
 	// signsWait has let it arrive. A new link has trialFor to bring it (journal/design/strangers.md).
 	stallAfter, leastSigns = 600 * time.Millisecond, 3
 	signsWait, trialFor    = 400 * time.Millisecond, 700 * time.Millisecond
+	lineTrialFor           = 30 * time.Second // a slow line has to be measured and searched first
 	// It waits starveIntervals of upkeep more. A scarce medium makes messages late for everyone, and dials would keep it full.
 	starveIntervals = 5
 	// gapFor is longer than a break takes to mend, and leaves a message time for a few dials.

@@ -34,6 +34,8 @@ type Node interface {
 	Fellow(s link.Slot) bool
 	// Slow reports whether the radio is very slow.
 	Slow() bool
+	// MayBeNarrow reports whether a link's path is a slow line, or is being measured as one.
+	MayBeNarrow(s link.Slot) bool
 	// Piping reports whether a link is in use by a phone that fetches through the node.
 	Piping(s link.Slot) bool
 	// Anchor reports whether a link must stay, so that those which take turns can fetch through the node.

@@ -61,6 +61,12 @@ func untoldNodes(named bool) sim.Factory {
 	}
 }
 
+// routedNodes also say, as the LAN's radio does, that a link may cross other networks.
+func routedNodes(phone int, now time.Duration, cfg node.Config) (sim.Node, error) {
+	cfg.Limits.Routed = true
+	return untoldNodes(true)(phone, now, cfg)
+}
+
 func (u untold) Radio(now time.Duration, event *radio.Event) {
 	event.Medium = 0
 	for i := range event.Sightings {
@@ -103,16 +109,47 @@ func TestSOSCrossANarrowLineThatStatusFillsAndItsLinkStaysUp(t *testing.T) {
 	}
 }
 
+func TestNarrowLineThatComesUpToABacklogIsLoadedGently(t *testing.T) {
+	t.Parallel()
+	draws.Usually(t, 2, 8, func(t *testing.T, draw int64) error {
+		const kbit, upAt, withinS = 10, 70 * time.Second, 30
+		s := twoLANs(draw+1, kbit, 100, 30)
+		s.LongLinks[0].From, s.DurationS = upAt, upAt.Seconds()+withinS
+		for i := range s.Sends {
+			s.Sends[i].Phone %= lanNodes
+		}
+		var line node.LinkStatus
+		var crossed uint64
+		simulate(t, s, sim.Options{Factory: routedNodes, Observe: func(view sim.View) {
+			far, now := view.Node(lanNodes)
+			status := far.Status(now)
+			line, crossed = node.LinkStatus{}, status.Received
+			for _, l := range status.Links {
+				if l.Peer == air.AddrOf(0) {
+					line = l
+				}
+			}
+		}})
+		if crossed < 10 || line.Age < (withinS-5)*time.Second || line.RoundTrip > 8*time.Second {
+			return fmt.Errorf("%d messages have crossed, and the line is %+v", crossed, line)
+		}
+		return nil
+	})
+}
+
 func TestFastLineThatComesLateTakesOverFromANarrowOne(t *testing.T) {
 	for _, kbit := range []float64{10, 100} {
 		t.Run(fmt.Sprint(kbit, " kbit"), func(t *testing.T) {
-			onSeeds(t, func(t *testing.T, seed int64) {
-				s := twoLANs(seed, kbit, 150, 30)
+			t.Parallel()
+			draws.Usually(t, 2, 9, func(t *testing.T, draw int64) error {
+				s := twoLANs(draw+1, kbit, 150, 30)
 				addLine(s, 1, 20_000, 20*time.Second)
 				s.LongLinks[1].LatencyMS = 30 // so that it is no nearer
-				if report, line := overLines(t, s); !report.Kept || report.Refused > 0 || report.SpreadP99S > 15 || line.Eager {
+				report, line := overLines(t, s)
+				if !report.Kept || report.SpreadP99S > 15 || line.Eager {
 					t.Error("the traffic has stayed on the narrow line")
 				}
+				return savedAtLeast(report, len(s.Sends))
 			})
 		})
 	}

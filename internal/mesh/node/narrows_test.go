@@ -19,6 +19,13 @@ func saysKept(t *testing.T, report *record.Report, leastSaved int) {
 	}
 }
 
+func savedAtLeast(report *record.Report, least int) error {
+	if report.Saved < least {
+		return fmt.Errorf("%d were saved, where %d fit", report.Saved, least)
+	}
+	return nil
+}
+
 func TestNarrowLineIsHalfFilledWithStatusThatArrivesInTime(t *testing.T) {
 	const loadS, messageBytes = 60, 220
 	for _, c := range []struct{ kbit, perSecond float64 }{{10, 20}, {20, 40}, {100, 200}} {

@@ -89,6 +89,11 @@ func (w *wiring) Unlinked(now time.Duration, s link.Slot) {
 
 func (w *wiring) AliveSince(s link.Slot, at time.Duration) bool { return w.links.AliveSince(s, at) }
 
+func (w *wiring) MayBeNarrow(s link.Slot) bool {
+	path := w.base.Queue.Path(s)
+	return path.Routed && (path.Narrow() || path.Surveying())
+}
+
 func (w *wiring) BridgeTrip(s link.Slot) time.Duration { return w.links.BridgeTrip(s) }
 func (w *wiring) Reconciled(s link.Slot) bool          { return w.catchUp.Reconciled().Has(s) }
 func (w *wiring) Awaited(s link.Slot) bool             { return w.catchUp.Awaits(s) }

@@ -187,6 +187,9 @@ func (q *Queue) sendTrain(now time.Duration, slot link.Slot) {
 	}
 	q.trainLeft, q.trainAt = now, now+o.path.Trips.Unloaded()+trainTimeout
 	q.trainBytes = int(min(max(rate*trainTime.Seconds(), leastTrainBytes), mostTrainBytes))
+	if o.path.Untried() && q.trains == 0 {
+		q.trainBytes = min(q.trainBytes, leastWindow)
+	}
 	if q.probe(now, slot, false); o.unsent() > 0 { // there is none for a neighbour that has stopped answering
 		q.emit(now, slot)
 	}

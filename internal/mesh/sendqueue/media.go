@@ -25,6 +25,10 @@ func (q *Queue) SetMedium(now time.Duration, slot link.Slot, id radio.MediumID) 
 	if q.linked.Put(slot, true); id < radio.MaxMedia {
 		q.Path(slot).Medium = id
 	}
+	if o := &q.outlets[slot]; q.limits.Medium(id).Routed {
+		o.path.Routed = true
+		o.window.size, o.answerAt = q.guessWindow(slot), now+answerEvery
+	}
 	q.reviewMedia(now)
 }
 

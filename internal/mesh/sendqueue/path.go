@@ -78,7 +78,7 @@ func (q *Queue) ReviewPath(now time.Duration, slot link.Slot, leastTrip time.Dur
 	if o.window.probes.Len() > 0 {
 		waited = now - o.window.probes.At(0).at
 	}
-	if o.path.Trips.Floor() == 0 && q.unexplained(slot, waited, longStart) {
+	if (o.path.Trips.Floor() == 0 || o.path.Untried() && waited >= jammedFor) && q.unexplained(slot, waited, longStart) {
 		q.doubtStart(now, slot)
 	}
 	if o.path.Review(now, waited); o.holding && !o.path.Surveying() {
@@ -141,6 +141,9 @@ func (q *Queue) watchPath(now time.Duration, slot link.Slot, p probe, ack wire.A
 	o, trip := &q.outlets[slot], now-p.at
 	o.path.Delivered(now, int(p.bytes))
 	jammed := q.unexplained(slot, trip, allowed+jammedFor)
+	if int(p.ahead) >= leastWindow && trip < longPath {
+		o.path.Trust()
+	}
 	switch {
 	case !p.timed || !o.path.Surveying():
 		if jammed {
