@@ -51,7 +51,7 @@ func behindMirror(t *testing.T, oneWay func(bytes int) time.Duration, test func(
 		if unix.Access("/dev/net/tun", unix.W_OK) != nil {
 			t.Skip("this machine has no tunnel devices")
 		}
-		out, err := inside(t, newNamespace(t, oneWay(100).String()), "^"+t.Name()+"$").CombinedOutput()
+		out, err := inside(t, newNamespace(t, t.Name()), "^"+t.Name()+"$").CombinedOutput()
 		if err == nil && strings.Contains(string(out), "--- SKIP") {
 			t.Skip(string(out))
 		} else if err != nil {
