@@ -85,6 +85,9 @@ func (c *CatchUp) noteGap(s link.Slot, key message.Key, word gossip.Word) {
 	}
 }
 
+// KeepsCalls reports whether the node keeps for good those that seem open.
+func (c *CatchUp) KeepsCalls() bool { return c.ranker != nil }
+
 func (c *CatchUp) pastGap(s link.Slot, key message.Key) bool {
 	return key.Kind() == message.SOS && key.Compare(c.slots[s].heed.gap) < 0 && mark.On("no-calls-past-a-gap")
 }

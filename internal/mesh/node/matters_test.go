@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/catchup"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/wire"
+	"floodlight.example/floodlight/internal/store/storetest"
 )
 
 // dripRate is the bits a second of a radio on which a dripping puppet is about as quick as it could be.
@@ -330,5 +332,46 @@ func TestNodeIsCheckingUntilItHasWhatIsNamedOrEverySOS(t *testing.T) {
 		if run(2 * time.Second); r.node.Checking() || r.status().CatchingUp != (c.named+c.status > 0) {
 			t.Errorf("%s: it has them all, and is checking: %v; catching up: %v", name, r.node.Checking(), r.status().CatchingUp)
 		}
+	}
+}
+
+// The node has no room for a moment, in the middle of a search.
+func TestPipeLeavesNoGapAmongTheSOSOfANodeThatIsShortOfRoom(t *testing.T) {
+	t.Parallel()
+	r, _ := newRankingRig(t, wifi)
+	r.limit(4e6)
+	relay := r.link(wire.Child).stand(wire.Short, allHidden)
+	var all []*message.Message
+	for i := range uint32(8000) {
+		all = append(all, storetest.Unsigned(uint64(1e6+i), message.SOS, puppetSeconds-8000+i, 100))
+	}
+	far := r.diskOf(all...)
+	var asked []message.Key
+	var shortAt time.Duration
+	var first uint32 // the search. A later one finds the gap, but not always before older ranges
+	unasked := keysOf(all)
+	relay.supply(func(q wire.Piped) bool {
+		if q.Type == wire.TypeWant {
+			keys, _ := wire.ParseKeys(q.Body, nil)
+			unasked = slices.DeleteFunc(unasked, func(key message.Key) bool { return slices.Contains(keys, key) })
+			if asked, first = append(asked, keys...), cmp.Or(first, q.Number); q.Number == first && len(unasked) > 0 && keys[0].Compare(unasked[len(unasked)-1]) < 0 {
+				t.Fatalf("at %v it asks for an SOS from beyond a gap", r.now)
+			}
+		}
+		return q.Type == wire.TypeWant
+	}, far)
+	for ; r.now < 10*time.Second; r.run(step) {
+		for i := 0; i < 4 && len(asked) > 0; i, asked = i+1, asked[1:] {
+			relay.out = wire.AppendMessage(relay.out, wire.MaxAge, far.Get(asked[0]).Raw)
+		}
+		if shortAt == 0 && len(unasked) < len(all)*3/4 {
+			shortAt = r.now
+			r.limit(300e3)
+		} else if r.now == shortAt+150*time.Millisecond {
+			r.limit(4e6)
+		}
+	}
+	if len(unasked) > len(all)/2 {
+		t.Errorf("it has left %d of %d", len(unasked), len(all))
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/part"
 	"floodlight.example/floodlight/internal/mesh/reconcile"
 	"floodlight.example/floodlight/internal/mesh/wire"
+	"floodlight.example/floodlight/internal/support/mark"
 )
 
 const (
@@ -30,6 +31,7 @@ type fetch struct {
 	asked   map[message.Key]time.Duration // when
 	surplus int                           // that the source has, until the search says more
 	listed  bool                          // something that the node lacks
+	gap     message.Key                   // an SOS that had no room. It may be an end, so older ones wait for the next search
 
 	window         int
 	trip           time.Duration // of the first ask
@@ -47,11 +49,6 @@ func (p *Pipes) fetchOf(key message.Key) *fetch {
 		}
 	}
 	return nil
-}
-
-// needs reports whether a message is to be asked for: the node lacks it, has room, and has asked no source that holds it.
-func (p *Pipes) needs(key message.Key) bool {
-	return p.fetchOf(key) == nil && !p.holdings.Had(key) && p.catchUp.MayFetch(key.Kind())
 }
 
 // ToCome is about how many messages the node has yet to get from the sources that it is searching.
@@ -92,8 +89,12 @@ func (p *Pipes) beginFetch(source wire.Source) {
 func (p *Pipes) nextWants(f *fetch) (keys []message.Key) {
 	if len(f.asked) <= f.window*3/4 {
 		for ; len(f.found) > 0 && len(f.asked) < f.window; f.found = f.found[1:] {
-			if key := f.found[0]; p.needs(key) {
+			switch key := f.found[0]; {
+			case p.fetchOf(key) != nil || p.holdings.Had(key) || key.Kind() == message.SOS && key.Compare(f.gap) < 0:
+			case p.catchUp.MayFetch(key.Kind()):
 				keys, f.asked[key] = append(keys, key), p.Now
+			case key.Kind() == message.SOS && p.catchUp.KeepsCalls() && mark.On("no-calls-past-a-pipes-gap"):
+				f.gap = key
 			}
 		}
 	}

@@ -35,6 +35,7 @@ type CatchUp interface {
 	CallAfresh()
 	HasRoom() bool
 	HasUseFor(key message.Key) bool
+	KeepsCalls() bool
 	Lacks() keyset.Ordered
 	MayFetch(kind message.Kind) bool
 	Owe(from link.Slot, keys []message.Key)
