@@ -26,7 +26,6 @@ These commits are in main's history, but none of their changes is in its files. 
 
 | Work | Base | Commit | What it waits for |
 | --- | --- | --- | --- |
-| [Headroom while a load of SOS is new](design/one-admission.md) | `21e5ead0` | `56108e85` | The mesh's full tests, the random worlds and `phone-return` |
 | [One log of own messages](design/own-log.md) | `bb56e820` | `e4b6b302` | A way to keep them when a running copy is unpacked over a full folder |
 
 ## Every design note
@@ -86,6 +85,7 @@ These commits are in main's history, but none of their changes is in its files. 
 
 - [Credit for status, pooled along the tree](design/credit.md). Holds.
 - [One admission for every medium](design/one-admission.md). Holds.
+- [Credit on slow radios](design/slow-radios.md). Holds.
 - [Admitting status by what is delivered](design/admission.md), and [by the dearest air](design/dearest-air.md). Their signs of delay hold. The fair rate was replaced by [one-admission](design/one-admission.md).
 - [The price of the dearest air](design/dearest-air.md). Holds.
 - [What got worse where air is plentiful](design/plentiful-air.md). Holds. It revises [admission](design/admission.md) where links take turns.

@@ -259,6 +259,10 @@ var mechanisms = []mechanism{
 	{"probe", "A radio that was measured too low is found out only under load", "credit TestStatusTriesALittleMoreThanCalmRadiosWereMeasuredAt"},
 	{"lot-by-size", "On a very slow radio many origins would go before one was heard", "credit TestLotLetsFewGoTogetherWhereOneStatusFillsTheRoom"},
 	{"purse-earns", "A pool that moves leaves its debt behind", "credit TestPoolsThatKeepMovingPayNoMoreThanTheRoomOfAFullMesh"},
+	{"overdraft-by-luck", "On a slow radio, one status from each purse is many seconds of the room", "credit TestSmallPursesOnTheRadiosPayAboutWhatTheyHold"},
+	{"every-age", "A slow radio's own queue is in no age, so an age shows a delay that is seconds old", "node TestEveryAgeIsADelayOnlyInASmallMeshOfSlowRadios"},
+	{"sparse-lateness", "A very slow radio brings too few messages for each to add only a second", "node TestAFewLateMessagesHoldStatusOnAVerySlowRadio"},
+	{"turn-lag", "Origins at different turns do not hear each other", "node TestDeniedStatusWaitsForWordOfOtherTurns"},
 	{"lend-by-lines", "Every origin with a line would empty it at the same moment", "credit TestOneOfSeveralWithLongLinesIsLentNothing"},
 	{"growing-line", "Waiting cannot cure a lasting overload", "node TestLineThatKeepsGrowingIsRefusedWithoutAWait"},
 

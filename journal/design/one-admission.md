@@ -81,7 +81,7 @@ An overload saves less, mostly since no line of 26 s is left to save once it has
 
 ## What stands in the way
 
-**The first seconds of `phone-surge`.** See [the next section](#headroom-for-a-surge), whose change is not yet merged.
+**The first seconds of `phone-surge`,** and those on a very slow radio, were [traced and mended later](slow-radios.md).
 
 **The first seconds on a very slow radio.** In `overload` 3 the room is 800 bytes a second, and each of twenty purses may overdraw by a status before anything is heard. With the lot that saved 30 KB in 8 s, where the fair rate saved 7.
 No one of these mended it: no lot, no stretch, purses of 2 s, a delay that counts for more, or an earlier end to overdrafts. A claim could carry its status's luck, so that a small purse overdraws by chance.
@@ -93,9 +93,9 @@ The time that a frame waits in the radio's own queue has no jitter in it, and mi
 
 **The cause.** Full radios pass no more than they carry, so a phone hears about 3.4 KB a second of the 5.5 that are offered. Within 8 s the room has grown to all that they carry, less the SOS that are *heard*.
 So it matches the status that is heard, little is owed, and the lot stays open until a delay is told, 14 to 18 s into the load. The status saved by then waits behind SOS, which go on to take most of the radio.
-The delay is late too. On the preset's seed 516, 8 to 12 s into the load, the median hand-over took 3.5 s while the median phone measured no delay. Why was not traced.
+The delay is late too. On the preset's seed 516, 8 to 12 s into the load, the median hand-over took 3.5 s while the median phone measured no delay. [The age leaves out the radio's own queue](slow-radios.md).
 
-**The change is `56108e85`, which is not merged.** While a load with many SOS is new, the room leaves up to a quarter of the radios unused, so that an excess is heard. That fades as the load lasts with no delay.
+**The change is `56108e85`, which was not taken.** While a load with many SOS is new, the room leaves up to a quarter of the radios unused, so that an excess is heard. That fades as the load lasts with no delay.
 
 *Tuned* is seeds 501 to 520, both of the scenario in the tables above and of the built-in preset, which draws other worlds. *Town* is the preset `phone-town` 501.
 

@@ -77,16 +77,17 @@ func TestKnownBugOverloadedHubsHoldStatusUp(t *testing.T) {
 	knownbug.Shows(t, draws.FirstMiss(t, 100, checked(lengthened(worlds.Random(worlds.Overload, 9300013)), wantAllInTheEnd)))
 }
 
-func TestKnownBugOverloadedHubsMissTheDeadlineOfNeverLost(t *testing.T) {
+// The mesh is in small pieces for 20 s, and each has status to save.
+func TestPiecesOfOverloadedHubsSaveLittleThatIsLate(t *testing.T) {
 	t.Parallel()
 	world := lengthened(worlds.Random(worlds.Overload, 9300013))
-	knownbug.Shows(t, draws.FirstMiss(t, 100, func(t *testing.T, draw int64) error {
+	draws.Usually(t, 2, 12, func(t *testing.T, draw int64) error {
 		report := run(t, redrawn(world, draw))
-		if wantAllInTheEnd(t, report); report.Broken[judge.NeverLost] == 0 {
+		if wantAllInTheEnd(t, report); report.Broken[judge.NeverLost] == 0 && report.Broken[judge.Reach] < 100 {
 			return nil
 		}
 		return report.Err()
-	}))
+	})
 }
 
 // SOS alone take two thirds of a relay's radio, so a phone that falls behind has little room to catch up.

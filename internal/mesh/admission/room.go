@@ -94,7 +94,7 @@ func (a *Admission) reviewRoom(elapsed time.Duration) {
 	for s := range a.inward {
 		a.inward[s] *= float32(kept)
 	}
-	a.word.Lag = a.wordTrip().Seconds()
+	a.reviewLag()
 	a.reviewPiece(elapsed)
 
 	room, measured := a.gaugedRoom(elapsed), a.measuredRoom()
@@ -119,7 +119,7 @@ func fade(elapsed, memory time.Duration) float64 {
 }
 
 // reviewPiece finds the part of the room that is for the phones which the node hears. All that a piece saves
-// is owed to the rest when that returns. Only the loss of over half of the mesh is believed.
+// is owed to the rest when that returns. Only the loss of over half of the mesh is believed, unless links take turns.
 func (a *Admission) reviewPiece(elapsed time.Duration) {
 	phones := float64(a.Tree.Phones())
 	part.Smooth(&a.usualPhones, phones, elapsed.Seconds(), partedMemory.Seconds())
@@ -130,7 +130,7 @@ func (a *Admission) reviewPiece(elapsed time.Duration) {
 		a.turnsUntil = a.Now + wire.FreshFor
 	}
 	if a.takesTurns() && mark.On("turns") {
-		a.piece /= hubPieces
+		a.piece = min(late/a.usualPhones, 1) / hubPieces
 	}
 	if a.piece < leastPiece || a.Up()&^a.links.Silent() == 0 && !a.presence.Alone() && mark.On("cut-off") {
 		a.piece = leastPiece

@@ -152,3 +152,26 @@ func TestOneOfSeveralWithLongLinesIsLentNothing(t *testing.T) {
 		t.Errorf("the only sender is lent to: %t; one of five: %t", alone, fifth)
 	}
 }
+
+// Each of these purses holds a quarter of a status.
+func TestSmallPursesOnTheRadiosPayAboutWhatTheyHold(t *testing.T) {
+	const meshes, bytes = 50, 1000
+	w, r, paid := Word{Burst: 4, Room: 1000, Open: true}, rand.New(rand.NewPCG(1, 5)), 0.0
+	for range meshes * fewestPools {
+		paid += drain(make([]Purse, 1), []float64{1.0 / fewestPools}, 60+60*r.Float64(), w, bytes, 0) / meshes
+	}
+	if held := w.Burst * w.Room; paid > 1.2*held || paid < 0.8*held {
+		t.Errorf("together they paid %.0f bytes at once, and held %.0f", paid, held)
+	}
+}
+
+func TestSmallPurseOnTheRadiosSavesUpForALongStatus(t *testing.T) {
+	const seconds, bytes = 3600, 2000
+	w, purse, paid := Word{Burst: 4, Room: 1000, Heard: 1000, Owed: 1000, Open: true}, make([]Purse, 1), 0.0
+	for now := 0.0; now < seconds; now += 0.25 {
+		paid += drain(purse, []float64{1.0 / fewestPools}, now, w, bytes, 0) / seconds
+	}
+	if share := w.Room / fewestPools; paid < 0.9*share || paid > 1.5*share {
+		t.Errorf("it paid %.0f bytes a second, and its share is %.0f", paid, share)
+	}
+}

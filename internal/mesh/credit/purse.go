@@ -35,7 +35,8 @@ type Purse struct {
 	all         float64 // see Word.Heard
 	part, at    float64
 	kept        float64 // from the heaviest sender
-	earns       float64 // before it may overdraw
+	earns, luck float64 // it may overdraw with those bytes in hand, and that part of the status
+	wants       float64 // that part of the last status that it was asked for
 	stretch     float64 // how many times e it has of its part
 	dryUntil    float64
 	overdraws   bool
@@ -56,29 +57,35 @@ func (p *Purse) Fill(now float64, w *Word, part float64) {
 		drift = min(drift, 1/stretchTakes)
 	}
 	if now >= p.dryUntil {
-		drift = min(drift, -1/w.Memory())
+		drift, p.wants = min(drift, -1/w.Memory()), 0
 	}
 	p.stretch = min(max(p.stretch+mark.Or("stretch", drift, 0)*elapsed, 0), math.Log(mostStretch))
 	rate := min(gain*p.use/w.Memory()+byPhones*part, w.Room)
 	stretched := min(rate+math.Expm1(p.stretch)*byPhones*part, w.Room)
 	p.level += max(part-p.part, 0) * w.Burst * max(w.Room-w.Heard, 0)
 	p.part, p.most, p.overdraws = part, w.Burst*rate, part > 0 && !w.Overdrawn()
-	p.kept, p.earns = reserve*w.Burst*byPhones*part, max(p.most/3, mark.Or("purse-earns", min(w.Heard/w.Room, 1)*usualBytes, 0))
-	p.level = min(p.level+stretched*elapsed, max(p.most, p.earns+p.kept))
+	if p.kept, p.earns = reserve*w.Burst*byPhones*part, p.most/3; !w.Open || mark.Off("overdraft-by-luck") {
+		p.earns, p.luck = max(p.earns, mark.Or("purse-earns", min(w.Heard/w.Room, 1)*usualBytes, 0)), 0
+	} else if p.luck == 0 {
+		_, p.luck = math.Modf(now * 1000 * math.Phi) // no two nodes' clocks began together
+	}
+	p.level = min(p.level+stretched*elapsed, max(p.most, max(p.earns, p.wants)+p.kept))
 }
 
 // Grant pays for a status, if the purse can. weight is its origin's. A long status may overdraw the purse,
-// or short ones would always take the credit first.
+// or short ones would always take the credit first. On the radios all the purses may hold only a few status,
+// so each overdraws by luck, and on average pays what it holds.
 func (p *Purse) Grant(bytes, weight float64) bool {
 	least := bytes
 	if p.overdraws {
-		least = min(bytes, p.earns)
+		p.wants = p.luck * bytes
+		least = max(min(bytes, p.earns), p.wants)
 	}
 	if p.most == 0 || p.level < least+weight*p.kept {
 		p.dryUntil = p.at + dryMemory
 		return false
 	}
-	p.level, p.fresh = p.level-bytes, p.fresh+bytes
+	p.level, p.fresh, p.luck = p.level-bytes, p.fresh+bytes, 0
 	return true
 }
 

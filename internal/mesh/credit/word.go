@@ -76,11 +76,12 @@ func (w *Word) drift(calmOwed float64) float64 {
 	return max(1-w.Owed/(calmOwed*w.Room+1), fastestFall) / (1 + w.Lag/3)
 }
 
-// Spare is 1 while other origins leave much of the room, and 0 once they leave next to none.
+// Spare is 1 while other origins leave much of the room, and 0 once they leave next to none. The radios may be short
+// of room at one node only, so they count as having some until that has lasted for about 20 s.
 func (w *Word) Spare() float64 {
 	spare := min(max((fullAt-(w.Heard-w.Own)/w.Whole)/(fullAt-spareAt), 0), 1)
 	if w.Open {
-		return max(spare, w.Passing())
+		return max(spare, min(2*w.Passing(), 1))
 	}
 	return spare
 }

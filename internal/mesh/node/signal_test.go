@@ -105,7 +105,7 @@ func TestPhonesThatHaveGoneCountForAWhile(t *testing.T) {
 		}
 	}
 	steady := saved(func(a *wire.Advert) { a.Size = 20 }, time.Second)
-	if turns := saved(func(a *wire.Advert) { a.Size, a.Hubs = 20, wire.Hub(7) }, time.Second); 4*turns > 3*steady {
+	if turns := saved(func(a *wire.Advert) { a.Size, a.Hubs = 20, wire.Hub(7) }, time.Second); 2*turns > steady {
 		t.Errorf("%d were saved where links took turns, and %d elsewhere", turns, steady)
 	}
 }

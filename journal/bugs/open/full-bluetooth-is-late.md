@@ -6,4 +6,4 @@
 
 **Tests.** `TestKnownBugFullPhoneBluetoothBreaksReach`.
 
-**Notes.** [Full Bluetooth between phones](../../design/shared-air.md) sometimes breaks reach. SOS alone nearly fill it, and are late in about 1 draw of 100. **[With one admission](../../design/one-admission.md#where-it-stands) `phone-surge`'s status was late on 3 seeds of 20,** and on none before.
+**Notes.** [Full Bluetooth between phones](../../design/shared-air.md) sometimes breaks reach. SOS alone nearly fill it, and are late in about 1 draw of 100. [`phone-surge`](../../design/slow-radios.md) breaks a promise on about one seed in 40, and `d15e774e` on one in 13. In the one that was traced, a single phone had over a minute of messages to catch up on, under the full load.

@@ -2,8 +2,8 @@
 
 **Status.** Open: late
 
-**For users.** In an overloaded mesh that hangs on hubs, messages can be over a minute late, SOS too. All arrive.
+**For users.** In an overloaded mesh that hangs on hubs, messages can be late, SOS too. All arrive.
 
-**Tests.** `TestKnownBugOverloadedHubsHoldStatusUp`, `TestKnownBugOverloadedHubsMissTheDeadlineOfNeverLost`.
+**Tests.** `TestKnownBugOverloadedHubsHoldStatusUp`.
 
-**Notes.** In overloaded world 9300013, of hubs, messages are late, SOS among them. Some take over a minute. All arrive. Not traced. **It has got worse since `a5c5da7a`:** of 12 draws, 11 break reach, up to 2,017 times, and 2 the deadline of `never_lost`. Then 5 did, up to 382 times, and none.
+**Notes.** [Overloaded world 9300013](../../design/slow-radios.md), of hubs, breaks reach on 5 draws of 32, mostly a few times. At `d15e774e` 16 did. The mesh is in small pieces for 20 s, and what they save then crosses the turns all at once.

@@ -6,4 +6,4 @@
 
 **Tests.** `TestKnownBugSuddenOverloadOfVerySlowRadiosIsLate`.
 
-**Notes.** A sudden overload by many origins on radios of under 0.1 Mbit/s can make status some seconds late. [It came with one admission](../../design/one-admission.md#what-stands-in-the-way): about half the draws of one world, against none of 16.
+**Notes.** [World `overload` 3](../../design/slow-radios.md) breaks reach on 6 draws of 96, and on 4 at `d15e774e`. In the three that were traced the mesh broke into two camps, each of which took the whole room. To believe a smaller loss of phones did not help.
