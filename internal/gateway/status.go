@@ -22,7 +22,8 @@ type greeting struct {
 func (g *Gateway) isNewcomer() bool { return g.greeted < greetings-1 }
 
 func (g *Gateway) planGreeting() {
-	const round = 8.5 // turns
+	const longest = 18 * time.Second // so that even a slow channel is clear within a minute
+	round := min(8.5, float64(longest)/float64(g.turn))
 	if g.greetAt = never; g.greeted < greetings {
 		g.greetAt = g.started + g.span(round*(float64(g.greeted)+g.random.Float64()))
 	}

@@ -51,6 +51,7 @@ func TestEveryCallCrossesAndThenTheChannelRests(t *testing.T) {
 		"half lost":     func(b *county.Builder) { few(b.Chain(2, 0.5)) },
 		"moving":        func(b *county.Builder) { few(b.Drifting()) },
 		"small packets": func(b *county.Builder) { few(b.Chain(3, 0.1)).Packet.PacketBytes = gateway.MinPacketBytes },
+		"slow":          func(b *county.Builder) { few(b.Valley()).Packet.BitS = 600 },
 		"low duty":      func(b *county.Builder) { few(b.Valley()).Packet.Duty = 0.05 },
 	} {
 		t.Run(name, func(t *testing.T) {
