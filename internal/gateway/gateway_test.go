@@ -230,6 +230,27 @@ func TestNeighbourIsNotAskedWhileItsDutyIsSpent(t *testing.T) {
 	}
 }
 
+func TestNothingWaitsForANeighbourThatHasGone(t *testing.T) {
+	l := newLone(t, 1)
+	for serial := range byte(40) { // on a poor link
+		l.run(10 * time.Second)
+		l.Hear(l.clock, (&packet{sender: 7, serial: 4 * serial % serials, digest: summary()}).encode())
+	}
+	for i := range 10 {
+		l.Offer(l.clock, signed(t, i, 60), 0)
+	}
+	if waiting := l.Report(l.clock).Waiting; waiting != 10 {
+		t.Errorf("at first %d wait", waiting)
+	}
+	for range 60 { // another has them all
+		l.run(5 * time.Second)
+		l.Hear(l.clock, (&packet{sender: 8, serial: byte(l.clock / (5 * time.Second) % serials), digest: &digest{count: len(l.whole), sum: l.sum}}).encode())
+	}
+	if waiting := l.Report(l.clock).Waiting; waiting > 0 {
+		t.Errorf("%d still wait", waiting)
+	}
+}
+
 func TestForgedFragmentGivesWayToTheTrueOneAndIsNeverSent(t *testing.T) {
 	l, m := newLone(t, 1), signed(t, 1, 600)
 	pieces := l.cut(m)

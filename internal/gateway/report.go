@@ -25,11 +25,14 @@ type Neighbour struct {
 // Report changes nothing.
 func (g *Gateway) Report(now time.Duration) Report {
 	r := Report{Self: uint16(g.peers[self].id), Held: len(g.held), Full: len(g.whole) >= mostHistory, Turn: g.turn, Beat: g.beatGap()}
-	var near peerSet
+	var present peerSet
 	unsent := 0 // history that a neighbour lacks is live only in part
 	for _, e := range g.around(self) {
 		if p := &g.peers[e.to]; p.sent > 0 {
-			r.Neighbours, near = append(r.Neighbours, Neighbour{uint16(p.id), float64(e.quality), now - p.heardAt}), near|1<<e.to
+			r.Neighbours = append(r.Neighbours, Neighbour{uint16(p.id), float64(e.quality), now - p.heardAt})
+			if now-p.heardAt < 2*g.beatGap() {
+				present |= 1 << e.to
+			}
 			if p.digest != nil && p.patience > 0 {
 				r.Lacking = max(r.Lacking, p.surplus)
 			}
@@ -38,15 +41,19 @@ func (g *Gateway) Report(now time.Duration) Report {
 			}
 		}
 	}
+	// What it does not mean to send waits only for a neighbour that is still there. One that has gone would be owed it for good.
+	waiting := map[*piece]bool{}
+	for _, o := range g.choose().offers {
+		waiting[o.piece] = true
+	}
 	for _, p := range g.live {
-		for peer := range (p.lacking & near).all() {
-			if p.of != nil && p.lack[peer] > 0.5 {
-				r.Waiting++
-				break
+		for peer := range (p.probablyLacking() & present).all() {
+			if p.of != nil && (!p.sent || g.peers[peer].heardAt > p.airedAt) {
+				waiting[p] = true
 			}
 		}
 	}
-	r.Waiting = max(r.Waiting, unsent)
+	r.Waiting = max(len(waiting), unsent)
 	// A piece takes about five turns among the usual rivals, and little over one with none.
 	r.Wait = g.span(float64(r.Waiting) * (1.25 + 4*min(g.rivalry(), 1)))
 	if duty := g.channel.Duty; r.Waiting > 0 && duty < 1 {
