@@ -52,15 +52,13 @@ func (g *Gateway) chooseHeir(own []offer, fed peerSet) int {
 
 // fitness is how well a neighbour would use the turn, apart from what it has to send.
 func (g *Gateway) fitness(e edge) float64 {
-	const usualShared = 0.6
 	p := &g.peers[e.to]
-	lately := when(p.unansweredAt > p.heardAt, unansweredShare) * when(g.hasMore(e.to), moreHeir) * when(g.justHeard(e.to), lastHeir) *
-		math.Pow(silentHeir, min(float64(g.now-p.heardAt)/float64(g.span(silentFor)), 1)) *
-		math.Pow(behindHeir, g.lead(e.to)) * math.Pow(spentHeir, g.spent(e.to))
+	silence := min(float64(g.now-p.heardAt)/float64(g.span(silentFor)), 1)
+	ready := when(p.unansweredAt > p.heardAt, unansweredShare) * math.Pow(silentHeir, silence) * math.Pow(spentHeir, g.spent(e.to))
 	// Those at the edge have few to give them a turn.
 	placed := math.Pow(float64(e.quality), heirByQuality) * math.Pow(float64(len(g.around(self)))/float64(len(g.around(e.to))), heirByEdge) *
-		math.Pow(hiddenHeir, float64((g.neighbours(e.to)&^g.neighbours(self)).count())) * math.Pow(sharedHeir, float64(g.shared(e.to))-usualShared)
-	return lately * placed
+		math.Pow(hiddenHeir, float64((g.neighbours(e.to)&^g.neighbours(self)).count()))
+	return ready * placed
 }
 
 // promise is what a neighbour's best packet would be worth, of the pieces that are known here.

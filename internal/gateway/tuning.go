@@ -86,10 +86,6 @@ const (
 	silentFor       = 9.7
 	fedHeir         = 2.5  // for one that the packet brings news
 	hiddenHeir      = 0.77 // for each of its neighbours that will not hear the packet
-	sharedHeir      = 2.8  // for one that all the hearers will hear, against one that none will
-	moreHeir        = 1.8  // for one that has said that it has more
-	lastHeir        = 0.3  // for the one that has just sent
-	behindHeir      = 3.0  // for one that is far behind, whose digest will say what it lacks
 	spentHeir       = 0.19 // for one whose duty is nearly spent
 )
 
