@@ -87,6 +87,28 @@ func TestANewCallTakesOverOnlyWhatIsStillTrue(t *testing.T) {
 	}
 }
 
+func TestANewCallMarksEachAddressThatSheHasLeft(t *testing.T) {
+	for _, story := range []struct {
+		moved, again call.Intent
+		want         string
+	}{
+		{call.Intent{}, call.Intent{}, "Help\n12 Elm St"},
+		{call.Intent{At: at(7)}, call.Intent{}, "Help\n(Was at: 12 Elm St)"},
+		{call.Intent{At: at(7), Place: "12 Elm St"}, call.Intent{}, "Help\n12 Elm St"},
+		{call.Intent{Place: "The school"}, call.Intent{}, "Help\n(Was at: 12 Elm St)\nThe school"},
+		{call.Intent{}, call.Intent{Place: "The school"}, "Help\n(Was at: 12 Elm St)\nThe school"},
+		{call.Intent{At: at(7)}, call.Intent{Place: "12 Elm St"}, "Help\n12 Elm St"},
+	} {
+		her, _, _ := called(t, call.Intent{Text: "Help", Place: "12 Elm St"})
+		story.moved.Act = call.Update
+		her.do(story.moved)
+		old := her.call()
+		if body, err := call.ComposeCall(&old, call.Speaker{}, story.again); err != nil || body.Text != story.want {
+			t.Errorf("%v: the new call says %q, want %q", err, body.Text, story.want)
+		}
+	}
+}
+
 func TestOnlyItsCallerMakesACallPractice(t *testing.T) {
 	her, stranger, _ := called(t, call.Intent{})
 	lie := stranger.byHand(call.Body{Act: call.Update, Seq: 1, Exercise: call.NewExerciseID()})

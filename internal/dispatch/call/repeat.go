@@ -95,7 +95,7 @@ func composeCall(old *Call, who Speaker, in Intent, mark func(*Body)) (Body, err
 		if words == "" || old.StandIn && old.First.Earlier == "" {
 			words = lines(without(in.Earlier, words), words)
 		}
-		b.growBy(without(words, b.Text), func(b *Body, words string) { b.Text = lines(words, b.Text) })
+		b.growBy(old.markLeft(without(words, b.Text), in), func(b *Body, words string) { b.Text = lines(words, b.Text) })
 	}
 	b.Text = cmp.Or(b.Text, BlankCall)
 	return b, b.Fit()
@@ -201,6 +201,21 @@ func wordsOf(first Post, updates []Post) string {
 		}
 	}
 	slices.Reverse(all)
+	return lines(all...)
+}
+
+// markLeft marks, among a call's words, each place that is not where she is as she calls again.
+func (c *Call) markLeft(words string, in Intent) string {
+	now := strings.Join(strings.Fields(in.Place), " ")
+	if now == "" && in.At == nil && !in.Moved {
+		now = c.Place
+	}
+	all := strings.Split(words, "\n")
+	for _, p := range append(slices.Clip(c.Updates), c.First) {
+		if i := slices.Index(all, p.Place); i >= 0 && !strings.Contains(now, p.Place) {
+			all[i] = "(Was at: " + p.Place + ")"
+		}
+	}
 	return lines(all...)
 }
 

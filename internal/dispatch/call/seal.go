@@ -179,7 +179,7 @@ func (in Intent) Beside(open Body, old *Call) (hidden Body) {
 	}
 	sent, words := old.AsSent(), wordsOf(old.First, old.Updates)
 	earlier := without(lines(without(in.Earlier, words), words), lines(wordsOf(sent.First, sent.Updates), hidden.Text, open.Text, SealedWords))
-	hidden.growBy(earlier, func(b *Body, words string) { b.Text = words + earlierMark + b.Text })
+	hidden.growBy(old.markLeft(earlier, in), func(b *Body, words string) { b.Text = words + earlierMark + b.Text })
 	return hidden
 }
 

@@ -27,7 +27,35 @@ func plainName(name string) (plain []byte) {
 }
 
 // namesFit takes two plain names. A relative may know less of a name than was given, or more.
+// So it is with a telephone number in it, which may lack the code of its country or its area.
 func namesFit(sought, given []byte) bool {
+	if wordsFit(sought, given) {
+		return true
+	}
+	if !hasDigit(sought) || !hasDigit(given) {
+		return false
+	}
+	sought, numbers := takeNumbers(sought)
+	given, givenNumbers := takeNumbers(given)
+	return slices.ContainsFunc(numbers, func(a []byte) bool {
+		return slices.ContainsFunc(givenNumbers, func(b []byte) bool { return bytes.HasSuffix(a, b) || bytes.HasSuffix(b, a) })
+	}) && (len(given) == 0 || wordsFit(sought, given))
+}
+
+func hasDigit(name []byte) bool {
+	return slices.ContainsFunc(name, func(b byte) bool { return '0' <= b && b <= '9' })
+}
+
+// takeNumbers parts a plain name into its telephone numbers, each without its country, and its other words.
+func takeNumbers(name []byte) (words []byte, numbers [][]byte) {
+	for _, number := range telephoneNumber.FindAll(name, -1) {
+		digits := bytes.ReplaceAll(number, []byte{' '}, nil)
+		numbers = append(numbers, digits[max(len(digits)-mostDigits, 0):])
+	}
+	return plainName(string(telephoneNumber.ReplaceAll(name, []byte{' '}))), numbers
+}
+
+func wordsFit(sought, given []byte) bool {
 	return wordsIn(sought, given, false) || bytes.Count(given, []byte{' '}) > 1 && wordsIn(given, sought, true)
 }
 

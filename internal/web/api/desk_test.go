@@ -187,6 +187,16 @@ func TestEachWordOfASoughtNameNeedsAWordOfItsOwn(t *testing.T) {
 	}
 }
 
+func TestACheckInIsFoundByANumberWithItsCountrysCode(t *testing.T) {
+	r := newDeskRig(t)
+	r.as(Resident, "POST /v1/safe", `{"device": "ann", "name": "Ann 757-555-0142"}`).id()
+	for name, want := range map[string]int{"7575550142": 1, "%2B1+757+555+0142": 1, "%2B1+757+555+0143": 0} {
+		if found := decoded[schema.People](r.as(Resident, "GET /v1/safe?name="+name, "").want(http.StatusOK)).People; len(found) != want {
+			t.Errorf("%s finds %+v", name, found)
+		}
+	}
+}
+
 func TestASearchFindsATelephoneNumberHoweverItIsPunctuated(t *testing.T) {
 	r := newDeskRig(t)
 	for i, text := range []string{"Ring 7575550142", "Ring (757) 555-0142", "Ring 757-555-0143"} {

@@ -763,7 +763,7 @@ paths:
       operationId: people
       summary: Find who has checked in as safe
       parameters:
-        - { name: name, in: query, description: "Each word must begin a different word of the name, ignoring case and accents.", schema: { type: string } }
+        - { name: name, in: query, description: "Each word must begin a different word of the name, ignoring case and accents. A telephone number may add or leave out the code of its country or its area.", schema: { type: string } }
       responses:
         <<: *readFailures
         "200":
@@ -1224,6 +1224,7 @@ components:
         for_other: { type: boolean, description: It was made for someone other than its sender. }
         position_stale: { type: boolean, description: "She has written since she gave her position, and may have told of a move." }
         was_at: *position
+        first_place: { type: string, description: "The place with which `text` ends, if she has left it since." }
         lapsed: { type: integer, description: "How many helpers have said nothing for an hour, and no longer count." }
         on_the_way: { type: integer }
         said_resolved: { type: integer, description: "How many others claim that it is resolved, which closes nothing." }

@@ -54,16 +54,3 @@ func TestKnownBugOnlyTheScreenThatSentAnOrderIsToldOfItsWithdrawal(t *testing.T)
 	desk.See("#alerts", "A later call")
 	knownbug.Shows(t, symptomIf(!strings.Contains(textOf(desk, "#alerts"), "Mill Lane"), "the desk's order has ended with no alert"))
 }
-
-func TestKnownBugAnAddressThatSheHasLeftStaysAmongHerWords(t *testing.T) {
-	p, her, _ := callerAndCrew(t)
-	locateAt(her, "38.314")
-	pressSOS(her)
-	ownID(her)
-	locateAt(her, "38.359")
-	her.See("#own", "Was at")
-	desk := p.openDesk(laptop)
-	desk.See("#rows", "18S UH")
-	row := textOf(desk, "#rows")
-	knownbug.Shows(t, symptomIf(strings.Contains(row, "12 Oak St") && !strings.Contains(row, "Was at"), "her row reads "+row))
-}

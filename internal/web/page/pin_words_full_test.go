@@ -170,3 +170,15 @@ func TestWordsAddedAfterACancelDoNotPassTheOldPinOffAsCurrent(t *testing.T) {
 		t.Errorf("her new call is at %v, %q", got.At, got.Place)
 	}
 }
+
+func TestTheDesksRowMarksAnAddressThatSheHasLeft(t *testing.T) {
+	p, her, _ := callerAndCrew(t)
+	locateAt(her, "38.314")
+	pressSOS(her)
+	ownID(her)
+	locateAt(her, "38.359")
+	her.See("#own", "Was at")
+	desk := p.openDesk(laptop)
+	desk.See("#rows", "18S UH")
+	desk.See("#rows", "Was at: 38.31400° N, 76.42100° W · 12 Oak St")
+}

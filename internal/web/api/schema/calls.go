@@ -3,6 +3,7 @@ package schema
 import (
 	"cmp"
 	"encoding/hex"
+	"strings"
 	"time"
 
 	"floodlight.example/floodlight"
@@ -71,6 +72,7 @@ type Call struct {
 	Assignments  []Assignment   `json:"assignments,omitzero"`
 	JoinedTo     ID             `json:"joined_to,omitzero"`      // the call of which a desk says that it is a duplicate
 	WasAt        *call.Position `json:"was_at,omitzero"`         // the last position of a caller who has moved
+	FirstPlace   string         `json:"first_place,omitzero"`    // with which Text ends, if she has left it
 	Stale        bool           `json:"position_stale,omitzero"` // she has written since she gave her position
 	ForOther     bool           `json:"for_other,omitzero"`      // it was made for someone other than its sender
 	State        call.State     `json:"state"`
@@ -130,6 +132,9 @@ func FromCall(c index.Call) Call {
 	doc.Name, doc.People, doc.At, doc.Began = c.Name, c.People, c.At, c.Began
 	doc.AtTime, doc.WithinM, doc.Moved = timeOf(c.AtS), c.WithinM, c.Moved
 	doc.Place, doc.Exercise, doc.Via, doc.Continues = c.Place, c.Exercise, c.First.Via, ID(c.First.Continues)
+	if !strings.Contains(c.Place, c.First.Place) {
+		doc.FirstPlace = c.First.Place
+	}
 	doc.Neighbours, doc.Sealed, doc.Checking = c.Neighbours, c.Sealing, c.Checking
 	doc.Unconfirmed, doc.AskedAgain, doc.Missing, doc.Version = c.Unconfirmed, c.AskedAgain, c.Missing, c.Version
 	if c.State == call.StateOpen && c.Coming+c.SaidResolved > 0 {

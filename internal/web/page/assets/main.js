@@ -242,11 +242,11 @@ function showOwn() {
     .sort((a, b) => Number(speaksFor(b)) - Number(speaksFor(a)));
   const going = (lastBoard ? watched : crew.calls).map((call) => crew.expected(call))
     .filter((call) => !lastBoard || (!call.mine && pinned(call)) || ((call.mine || call.waiting?.length) && crew.calls.some(({ id }) => id === call.id)));
+  safe.show(caller.calling()); // which may take an alert down
   alerts.show([...notices.alerts(), ...crew.alerts(openCall), ...toDesk.alerts(), ...watch.alerts(openCall)]);
   notices.show();
   crew.show();
   toDesk.show();
-  safe.show(caller.calling());
   find("#life", HTMLElement).hidden = sos.calling && !sos.practising && own.some(speaksFor);
   patch(find("#own", HTMLElement), [...own.map(ownCard), ...watch.lost.map(ownLostCard)]);
   patch(find("#going", HTMLElement), going.map(pinnedRow));

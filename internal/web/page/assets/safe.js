@@ -161,6 +161,7 @@ export class Safe {
   /** @param {boolean} calling she has a real call open, which a relative who finds her would not learn of */
   show(calling) {
     const latest = new Map(this.#listed.get().map(({ name, id }) => [name, id]));
+    if (!calling) for (const name of latest.keys()) this.#alerts.untell(say.safe.stillListed(name));
     patch(find("#checked-in", HTMLElement), [...latest].map(([name, id]) => {
       const progress = this.#board.check_ins_passed?.includes(id) ? say.stepPassed : say.stepNotPassed;
       return keyed(id, make("li", "card",

@@ -33,10 +33,13 @@ function headcount(row) {
   return most > 0 ? `${say.number(most)}${members(row).some(({ rivals }) => rivals?.some(({ people }) => people)) ? "?" : ""}` : "";
 }
 
+/** @param {Row} call has a text that ends with her first place */
+const firstWords = ({ text = "", first_place: left }) => (left && `\n${text}`.endsWith(`\n${left}`) ? text.slice(0, -left.length) + say.wasAt(left) : text);
+
 /** @param {Row} row gives its callers' latest words first */
 function what(row) {
   const { exercise, partial, checking, reopened, duplicates } = row;
-  const text = members(row).flatMap((call) => call.text || []).join(" · ");
+  const text = members(row).flatMap((call) => firstWords(call) || []).join(" · ");
   const news = members(row).flatMap(({ updates = [], replies = [] }) => [updates.find(({ text, act }) => text && act !== "note"), replies.find(({ act, by_caller }) => by_caller && act === "note")])
     .flatMap((said) => said?.text ?? []);
   const tags = [row.flood && floodTag(row.flood), exercise && say.practice, checking && say.checking, partial && say.incomplete, reopened && say.openAgain, duplicates && `${duplicates.length + 1} calls`];

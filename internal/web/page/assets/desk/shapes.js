@@ -22,7 +22,7 @@
  * @property {Said[]} [replies]
  * @property {Row[]} [duplicates]
  *
- * @typedef {Listed & Pick<Call, "id" | "code" | "text" | "people" | "at" | "within_m" | "grid" | "place" | "moved" | "rivals" | "via" | "state"
+ * @typedef {Listed & Pick<Call, "id" | "code" | "text" | "people" | "at" | "within_m" | "grid" | "place" | "first_place" | "moved" | "rivals" | "via" | "state"
  *   | "exercise" | "partial" | "checking" | "reopened" | "said_resolved" | "neighbours">} Row
  *
  * @typedef {object} Crew

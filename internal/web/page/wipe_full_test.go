@@ -4,14 +4,12 @@ package page_test
 
 import (
 	"os"
-	"strings"
 	"testing"
 
 	"floodlight.example/floodlight/internal/support/browsertest"
-	"floodlight.example/floodlight/internal/support/knownbug"
 )
 
-func TestKnownBugAnAlertOfHerOpenSOSOutlastsAWipe(t *testing.T) {
+func TestAnAlertOfHerOpenSOSGoesWithAWipe(t *testing.T) {
 	const open, lost = "You have an open SOS", "may have reached nobody else"
 	mesh := newMesh(t)
 	home := newPhone(t, mesh, "home", "")
@@ -22,5 +20,5 @@ func TestKnownBugAnAlertOfHerOpenSOSOutlastsAWipe(t *testing.T) {
 	her.See("#own", "14 Mill Lane")
 	home.restart(mesh, "home", os.RemoveAll)
 	her.See("#alerts", lost)
-	knownbug.Shows(t, symptomIf(strings.Contains(textOf(her, "#alerts"), open), "one alert says that her SOS is open, and one that it is gone"))
+	her.Until(`!document.querySelector("#alerts").textContent.includes("` + open + `")`)
 }
