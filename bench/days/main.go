@@ -4,8 +4,8 @@
 //
 //	go run ./bench/days -dir DIR [-max-bytes N] [-hours N] [-cold DIR]
 //
-// With -village it runs seven whole nodes through those days instead, and fails if a newcomer then lacks an open call,
-// or if the last day has cost more than the one before.
+// With -village it runs seven whole nodes through those days instead, and fails if a newcomer then lacks an open call
+// or shows an ended one, or if the last day has cost more than the one before.
 //
 //	go run ./bench/days -dir DIR -village [-phone-bytes N] [-hours N] [-seed N]
 package main

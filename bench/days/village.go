@@ -235,5 +235,8 @@ func (v *village) welcome(t *testing.T) {
 		if shown < open {
 			t.Error("it lacks open calls")
 		}
+		if ghosts > 0 {
+			t.Error("it shows ended calls as open")
+		}
 	}
 }

@@ -27,6 +27,7 @@ type writer struct {
 	arrived []segment.Word // the pleas that have no copies yet, once the folder is filling
 	listIn  int64          // bytes of calls, before the next list of matters is asked for
 
+	ending
 	passing
 	returning
 }
@@ -68,9 +69,13 @@ func (s *writer) write(m *message.Message, flags format.Flags) error {
 		listed = s.ledger.Has(ledger.ListedTags, s.onList(m.Key.Tag))
 		flags |= format.Flags(s.copiesFor(m, flags))
 	})
-	if unsure != nil && flags&format.Waits == 0 {
+	switch {
+	case unsure != nil && flags&format.Waits == 0:
 		return unsure
-	} else if again { // the caller's Has could not read the ledger
+	case again: // the caller's Has could not read the ledger
+		return nil
+	case flags&(format.CameLate|format.Mine|format.Twin) == format.CameLate && s.hasEnded(m):
+		s.passOver(m.Key, flags&format.Found != 0)
 		return nil
 	}
 	if flags&format.Mine == 0 && s.withholds(m) {
@@ -85,6 +90,7 @@ func (s *writer) write(m *message.Message, flags format.Flags) error {
 	s.next, s.tail, s.tailBytes = s.next+1, append(s.tail, stored), s.tailBytes+stored.Bytes()
 	s.noteOwn(stored)
 	s.noteWord(stored)
+	s.noteFollowed(stored)
 	s.ledger.Put(segment.Entries(make([]ledger.Entry, 0, 4), stored.Record, m.Key)...)
 	if listed && stored.InHistory() { // so that it does not count as missed if it is given up
 		s.change(ledger.Add(ledger.ListedNumbers, s.onList(stored.Number), segment.Derived))
@@ -159,6 +165,7 @@ func (s *Store) Miss(keys []message.Key) {
 		s.open().owed += entryBytes * int64(len(entries))
 		s.log(format.Record{Kind: format.Changes, Number: s.next}) // so that the segment has a log to close
 		s.restless = true
+		s.reviewFollowing()
 	}
 }
 
@@ -236,7 +243,11 @@ func (s *writer) noteWord(m segment.Stored) {
 	for len(s.arrived) > 0 && int32(s.arrived[0].Number-uint32(unsealed)) < 0 {
 		s.arrived = s.arrived[1:]
 	}
-	if w, is := segment.WordOf(m, s.calls); is && w.Role != segment.Reply {
+	w, is := segment.WordOf(m, s.calls)
+	if is && w.Role != segment.Reply {
 		s.arrived = append(s.arrived, w)
+	}
+	if is && w.Role != segment.First {
+		s.noteRevival(m.Message)
 	}
 }

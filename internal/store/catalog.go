@@ -185,6 +185,8 @@ type shape struct {
 	closedHeld, unsealed int
 	recent               uint32    // see retention.Recent; zero until it is needed
 	stretches            []Stretch // likewise
+	small                []*part   // see unpacked
+	smallFor             int64     // the size of pack that they were listed for, or zero
 }
 
 func (s *catalog) justUpgraded() bool { return s.next == s.head.Base && s.head.Last > s.head.First }
@@ -227,7 +229,7 @@ func (s *catalog) givenUp() int { return max(s.ledger.Count(ledger.IDs)-s.held()
 
 func (s *catalog) remove(g *stock, p *part) {
 	letGo(&s.disk, &p.file)
-	p.words, p.stays, p.gone = nil, nil, true
+	p.words, p.signs, p.stays, p.gone = nil, nil, nil, true
 	g.parts = slices.DeleteFunc(slices.Clone(g.parts), func(o *part) bool { return o == p })
 	if g.part(p.Shelf) == nil {
 		g.shelves &^= 1 << p.Shelf

@@ -35,7 +35,7 @@ type mender struct {
 func (s *mender) reviewReads() {
 	s.restLateReads()
 	for _, g := range s.segments {
-		dead := slices.ContainsFunc(g.parts, func(p *part) bool { return len(p.dead) > 0 })
+		dead := s.someDead && slices.ContainsFunc(g.parts, func(p *part) bool { return len(p.dead) > 0 })
 		if g.suspected = g.suspected || dead && s.round-g.auditedIn >= calmRounds; g.unreadIn == nil {
 			continue
 		}
@@ -333,7 +333,8 @@ func (s *mender) endAudit(g *stock, reader *segment.Reader, found segment.Findin
 	g.suspected, g.checkedBy = false, min(-g.checkedBy, 0)
 	g.endSpell()
 	for _, p := range g.parts {
-		p.holes, p.dead, p.hint = map[int64]bool{}, reader.Dead[p.Name], hint{}
+		p.holes, p.hint = map[int64]bool{}, hint{}
+		s.noteDead(p, reader)
 		letGo(&s.disk, &p.file) // a missing file may have been put back
 		for _, hole := range reader.Holes {
 			if hole.In != p.Name {

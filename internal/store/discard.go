@@ -90,6 +90,7 @@ func (s *worker) giveUp(files ...*part) {
 	for _, p := range files {
 		s.spendAll()
 		s.noteCost()
+		s.rememberSigns(p.signs)
 		g := s.stockOf(p)
 		if s.discard(g, p); g.shelves.Has(format.Order) {
 			g.checkedBy = 0

@@ -55,6 +55,7 @@ type disk struct {
 	lateAt   int           // the last round in which one was begun, or under way
 	wasted   time.Duration // on reads that failed or were slow in this round, since many add up
 	probe    *task[[]byte] // see diskAnswers
+	someDead bool          // a file has had a dead sector since the start
 	trying   bool
 	cutShort error // why the present reader has stopped
 }

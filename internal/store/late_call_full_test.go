@@ -9,14 +9,14 @@ import (
 	"floodlight.example/floodlight/internal/store/segment"
 )
 
+// A restart comes in between.
 func TestKnownBugACallThatComesAfterItsEndHasGoneIsOpen(t *testing.T) {
-	p := newPhone(t, openWithCalls(t, flooded(), 400<<10))
-	plea := wordOn(message.ID{}, segment.First, 0, floodStart-1000, 100)
-	end := wordOn(plea.ID, segment.Reply, 1, floodStart-900, 60)
+	folder, plea := flooded(), saying{key: callerKey}.on(message.ID{}, 0, floodStart-1000)
+	p, end := newPhone(t, openWithEffects(t, folder)), saying{callerKey, segment.Cancels, 0}.on(plea.ID, 1, floodStart-900)
 	p.storeAll([]*message.Message{end}, true)
-	for i := 2; i < 1000 && p.store.Holds(end.Key); i++ {
-		p.storeAll([]*message.Message{wordOn(message.ID{}, segment.First, i, floodStart, 800)}, false)
-	}
+	p.pushOut(t, end)
+	must(t, p.store.Close())
+	p = newPhone(t, openWithEffects(t, folder.Copy()))
 	p.storeAll([]*message.Message{plea}, true)
 	open := 0
 	if p.store.Holds(plea.Key) && !p.store.Holds(end.Key) && !p.store.WantsBack(end.Key) {

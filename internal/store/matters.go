@@ -26,7 +26,7 @@ type mattering struct {
 	lists       bool       // the owner does
 	matters     [][]uint64 // the numbers of each, the most pressing first
 	kept        []uint64   // those that have room, in order
-	keptBytes   int64      // that their pieces take
+	keptBytes   int64      // that they take in pieces
 	listedTo    uint64     // the list allows for all messages under this number
 	listDueBy   int        // the round, or zero if no list has been asked for
 	listAskedTo uint64
@@ -46,24 +46,30 @@ func (s *callKeeper) roomForMatters() int64 {
 	return max(s.target()-s.pinnedBytes-s.ownBytes-s.fixedBytes(), 0) / 4
 }
 
+// blocksForMatters is more, since a call that stays open is often alone in its segment, and so in its block.
+func (s *callKeeper) blocksForMatters() int64 {
+	besideMemory := max(s.fixedBytes()-entryBytes*int64(s.absent()), 0)
+	return max(s.target()-s.pinnedBytes-s.ownBytes-besideMemory, 0)/2 + freeSlackBytes
+}
+
 // fitMatters ends the list where its pieces fill their room. Messages in other files take none of that yet.
 func (s *callKeeper) fitMatters() {
-	room, counted := s.roomForMatters(), map[*part]int{}
-	s.kept, s.keptBytes = s.kept[:0], 0
+	room, blocks, counted := s.roomForMatters(), s.blocksForMatters(), map[*part]int{}
+	s.kept, s.keptBytes, s.matterBlockBytes = s.kept[:0], 0, 0
 	for _, numbers := range s.matters {
-		bytes := s.keptBytes
+		bytes, slack := s.keptBytes, s.matterBlockBytes-s.keptBytes
 		for _, number := range numbers {
 			if p := s.pieceWith(number); p != nil {
 				if counted[p]++; counted[p] == 1 {
-					bytes += s.inBlocks(p.Bytes) - p.Bytes
+					slack += s.inBlocks(p.Bytes) - p.Bytes
 				}
 				bytes += p.Bytes / int64(len(p.piece.Copies))
 			}
 		}
-		if bytes > room || len(counted) > mostMatterPieces {
+		if bytes > room || bytes+slack > blocks || len(counted) > mostMatterPieces {
 			break
 		}
-		s.kept, s.keptBytes = append(s.kept, numbers...), bytes
+		s.kept, s.keptBytes, s.matterBlockBytes = append(s.kept, numbers...), bytes, bytes+slack
 	}
 	slices.Sort(s.kept)
 	s.kept = slices.Compact(s.kept)
@@ -152,7 +158,8 @@ func (s *callKeeper) keepMatters(g *stock, p *part) (waits bool) {
 			s.giveUp(p)
 		}
 		if made != nil {
-			made.matters, s.keptBytes = len(s.keptOf(g, made)) == len(made.piece.Copies), s.keptBytes+s.inBlocks(made.Bytes)
+			made.matters = len(s.keptOf(g, made)) == len(made.piece.Copies)
+			s.keptBytes, s.matterBlockBytes = s.keptBytes+made.Bytes, s.matterBlockBytes+s.inBlocks(made.Bytes)
 		}
 	})
 	return true
@@ -160,7 +167,7 @@ func (s *callKeeper) keepMatters(g *stock, p *part) (waits bool) {
 
 // reviewMatters follows new pieces, and a limit that has fallen.
 func (s *callKeeper) reviewMatters() {
-	if s.keptBytes > s.roomForMatters() {
+	if s.keptBytes > s.roomForMatters() || s.matterBlockBytes > s.blocksForMatters() {
 		s.fitMatters()
 	}
 }

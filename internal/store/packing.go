@@ -26,6 +26,9 @@ type packer struct {
 
 // unpacked lists the files that are worth packing.
 func (s *packer) unpacked() (small []*part) {
+	if s.smallFor == s.packBytes() {
+		return s.small
+	}
 	for _, g := range s.segments {
 		p := g.part(format.Own)
 		if p == nil || p.offered || !g.sealed || p.Bytes == 0 || !s.packable(p) {
@@ -35,6 +38,7 @@ func (s *packer) unpacked() (small []*part) {
 			small = append(small, p)
 		}
 	}
+	s.small, s.smallFor = small, s.packBytes()
 	return small
 }
 

@@ -146,6 +146,12 @@ func (s *disk) diskAnswers() bool {
 	return err == nil
 }
 
+// noteDead takes the sectors of a file that a chore has written off.
+func (s *disk) noteDead(p *part, reader *segment.Reader) {
+	p.dead = reader.Dead[p.Name]
+	s.someDead = s.someDead || len(p.dead) > 0
+}
+
 // readerOf returns a reader for a chore, which passes over the sectors that are known to be dead.
 func (s *disk) readerOf(g *stock, writesOff bool) *segment.Reader {
 	reader := &segment.Reader{Folder: s.folder, Dead: map[format.Name]segment.Sectors{}}

@@ -168,7 +168,7 @@ func (s *replayer) dropUnmissed(replayed *ledger.Table) {
 func (s *replayer) endReplay(g *stock, got segment.Replayed, reader *segment.Reader) {
 	g.Summary, g.replayed = got.Summary, true
 	for _, p := range g.parts {
-		if p.dead = reader.Dead[p.Name]; p.Shelf == format.Log {
+		if s.noteDead(p, reader); p.Shelf == format.Log {
 			p.endAt(g.LogBytes)
 		}
 	}

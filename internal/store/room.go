@@ -54,14 +54,16 @@ type room struct {
 	claiming
 	sharing
 	lingering
-	packed        pack.State
-	group         *group // the sync under way
-	unsyncedBytes int64  // that it and the records for the next take, with all their copies
-	ownBytes      int64  // that the node's own messages take, with the replies that are kept for good
-	reserve       int64  // bytes in its file
-	drafting      int64  // for a merge, beyond the room that is always kept for one
-	carrying      int64  // bytes that are being written before a file goes
-	awaited       int64  // the size that the folder must shrink to for all the writes that wait, or zero
+	following
+	packed           pack.State
+	group            *group // the sync under way
+	unsyncedBytes    int64  // that it and the records for the next take, with all their copies
+	ownBytes         int64  // that the node's own messages take, with the replies that are kept for good
+	reserve          int64  // bytes in its file
+	drafting         int64  // for a merge, beyond the room that is always kept for one
+	carrying         int64  // bytes that are being written before a file goes
+	matterBlockBytes int64  // that the pieces of matters take on the disk. The memory of absent keys makes way for those
+	awaited          int64  // the size that the folder must shrink to for all the writes that wait, or zero
 
 	refused       bool // something that nobody offers again unless room is announced
 	refusing      bool // and that was no passing shortage

@@ -19,6 +19,10 @@ type keySet struct {
 	catalog
 	senders format.Senders
 
+	newestMissed [2]lastAnswer[uint32] // by kind
+	lacking      [2]lastAnswer[int]
+	listed       lastAnswer[map[listing][]message.Key]
+
 	wanted     keyset.List // see regainer
 	sought     bool        // since the last change that may have made more
 	wantedIn   int         // edition of that list
@@ -109,11 +113,41 @@ func (s *Store) MissedBelow(key message.Key, most int, to []message.Key) []messa
 	if s.missesNothing() {
 		return s.wanted.KeysBelow(key, most, to)
 	}
-	return keyset.Union{s.remembered(s.ledger.Set(ledger.Missed)), &s.wanted}.KeysBelow(key, most, to)
+	return keyset.Union{rememberedMissed{s.remembered(s.ledger.Set(ledger.Missed)), &s.keySet}, &s.wanted}.KeysBelow(key, most, to)
+}
+
+// rememberedMissed keeps its latest lists. Until a merge, each must go through two entries for every key that has come
+// since, and a node that lacks a few asks for the same lists again and again.
+type rememberedMissed struct {
+	keyset.Ordered
+	in *keySet
+}
+
+type listing struct {
+	below message.Key
+	most  int
+}
+
+func (r rememberedMissed) KeysBelow(key message.Key, most int, to []message.Key) []message.Key {
+	const mostLists, mostKeys = 16, 1024
+	if most > mostKeys {
+		return r.Ordered.KeysBelow(key, most, to)
+	}
+	lists := r.in.listed.get(r.in.missedIn(keyset.OfKind(message.SOS, 0)), func() map[listing][]message.Key { return map[listing][]message.Key{} })
+	keys, known := lists[listing{key, most}]
+	if !known {
+		if keys = r.Ordered.KeysBelow(key, most, nil); len(lists) == mostLists {
+			clear(lists)
+		}
+		lists[listing{key, most}] = keys
+	}
+	return append(to, keys...)
 }
 
 // Lacking implements inbox.Store.
-func (s *Store) Lacking(in keyset.Span) int { return s.neverHad(in) + in.Count(&s.wanted) }
+func (s *Store) Lacking(in keyset.Span) int {
+	return s.lacking[in.Lo().Kind()&1].get(s.missedIn(in), func() int { return s.neverHad(in) }) + in.Count(&s.wanted)
+}
 
 func (s *keySet) neverHad(in keyset.Span) int {
 	if s.missesNothing() {
@@ -151,17 +185,49 @@ func (s *Store) WantsBack(key message.Key) bool { return s.wanted.Has(key) }
 func (s *keySet) absent() int { return 2*s.givenUp() + s.ledger.Count(ledger.Missed) }
 
 func (s *keySet) since(kind message.Kind) time.Time {
-	all, seconds := keyset.OfKind(kind, 0), s.state.Since[kind]
+	seconds := s.state.Since[kind]
 	if seconds != 0 && s.state.Pinched != 0 && s.count(0, s.next) <= s.held() { // all has come back
 		seconds = 0
 	}
-	// Past the newest of what it never had, but for a few from wrong clocks.
-	if lacking := s.neverHad(all); lacking > 0 {
-		missed := s.remembered(s.ledger.Counts(ledger.Missed))
-		seconds = max(seconds, keyset.KeyAt(missed, missed.Below(all.Lo()).Count+lacking-1-lacking/1024).UnixSeconds(), 1)
-	}
-	if seconds == 0 {
+	if seconds = max(seconds, s.missedUpTo(kind)); seconds == 0 {
 		return time.Time{}
 	}
 	return time.Unix(int64(seconds), 0)
+}
+
+// missedUpTo is the time of the newest message that the store never had, but for a few from wrong clocks, or zero.
+func (s *keySet) missedUpTo(kind message.Kind) uint32 {
+	all := keyset.OfKind(kind, 0)
+	return s.newestMissed[kind].get(s.missedIn(all), func() uint32 {
+		lacking, missed := s.neverHad(all), s.remembered(s.ledger.Counts(ledger.Missed))
+		if lacking == 0 {
+			return 0
+		}
+		return max(keyset.KeyAt(missed, missed.Below(all.Lo()).Count+lacking-1-lacking/1024).UnixSeconds(), 1)
+	})
+}
+
+// question is all that an answer about the missed keys of a span follows from.
+type question struct {
+	in        keyset.Span
+	missed    message.Summary
+	forgotten retention.Forgotten
+	failures  int // so that none is kept which a failed read may have spoilt
+}
+
+func (s *keySet) missedIn(in keyset.Span) question {
+	return question{in, s.ledger.Set(ledger.Missed).Below(message.EndKey), s.forgotten, s.ledgerFailures}
+}
+
+// lastAnswer saves reads of the ledger, since each look at a node's status asks the same.
+type lastAnswer[T any] struct {
+	to    question
+	value T
+}
+
+func (a *lastAnswer[T]) get(q question, work func() T) T {
+	if q != a.to {
+		a.to, a.value = q, work()
+	}
+	return a.value
 }

@@ -13,7 +13,7 @@ import (
 
 func (s *room) use() retention.Use {
 	memory := entryBytes * int64(s.absent())
-	return retention.Use{Bytes: s.usedBytes(), Memory: memory, Own: s.ownBytes, Index: max(s.fixedBytes()-memory, 0)}
+	return retention.Use{Bytes: s.usedBytes(), Memory: memory, Own: s.ownBytes, Index: max(s.fixedBytes()-memory, 0) + s.matterBlockBytes}
 }
 
 func (s *room) reach() retention.Reach {
@@ -26,7 +26,11 @@ func (s *room) reach() retention.Reach {
 
 // Outlook implements inbox.Store.
 func (s *room) Outlook() retention.Outlook {
-	return s.limit.Outlook(s.use(), s.forgotten, s.senders.Senders, s.reach)
+	outlook := s.limit.Outlook(s.use(), s.forgotten, s.senders.Senders, s.reach)
+	if s.startedAt != 0 && outlook.SOSFrom != 0 && outlook.Keeps < int64(retention.Unlimited) {
+		outlook.SOSFrom = min(s.state.Since[message.SOS], s.followedSince())
+	}
+	return outlook
 }
 
 // Stats describes a store.

@@ -43,6 +43,7 @@ type part struct {
 	cutBy  int // the round from which it may go, though its pieces have not been written
 
 	words []segment.Word // nil unless it is among the next to go, and has been read
+	signs signs          // likewise
 	stays func() bool    // for the sake of its words, or nil
 	gone  bool
 

@@ -11,6 +11,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"log/slog"
 	"time"
 
@@ -156,10 +157,15 @@ func OpenFolder(folder vfs.Folder, opts Options) (*Store, error) {
 		s.judge = noOrders{}
 	}
 	s.lists = opts.Lists && s.calls != nil
+	s.effects, _ = s.judge.(effects)
+	s.seed = maphash.MakeSeed()
 	s.ledger, s.done = ledger.New(s.ledgerFailed), make(chan func(), mostChores)
 	s.loadRefuge()
 	if err := s.load(func(key ed25519.PublicKey) bool { return opts.KeepsKey != nil && opts.KeepsKey(s, key) }); err != nil {
 		return nil, errors.Join(diskError(err), s.release())
+	}
+	if s.lists {
+		s.beginFollowing()
 	}
 	s.wake, s.regainFrom = opts.Wake, 0 // or older messages take the room first
 	return s, nil

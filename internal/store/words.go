@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/retention"
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/segment"
@@ -147,7 +148,7 @@ func bytesOf(words []segment.Word) (bytes int64) {
 	return bytes
 }
 
-func (s *callKeeper) trustedVoices() map[uint32]bool {
+func (s *writer) trustedVoices() map[uint32]bool {
 	trusted := map[uint32]bool{}
 	for key := range s.judge.Trusted() {
 		trusted[segment.Voice(key[:])] = true
@@ -275,7 +276,7 @@ func (s *callKeeper) filesNear(p *part) []*part {
 		if bytes += other.Bytes; bytes <= nearBytes || i < nearFiles {
 			near = append(near, other.part)
 		} else {
-			other.words = nil
+			other.words, other.signs = nil, nil
 		}
 	}
 	return near
@@ -284,28 +285,35 @@ func (s *callKeeper) filesNear(p *part) []*part {
 // readWords reports whether some files' words have yet to be read, and has that done.
 func (s *callKeeper) readWords(files []*part) bool {
 	var unread []*part
-	var reads []func() []segment.Word
+	var reads []func() ([]segment.Word, signs)
+	var signer *signer
 	for _, p := range files {
 		if p.words == nil {
 			g := s.stockOf(p)
 			reader, file, to, calls := s.readerOf(g, false), p.File, g.To, s.calls
-			unread, reads = append(unread, p), append(reads, func() []segment.Word { return reader.Words(file, to, calls) })
+			if signer == nil {
+				signer = s.signer()
+			}
+			unread, reads = append(unread, p), append(reads, func() (words []segment.Word, found signs) {
+				words = reader.Words(file, to, calls, func(m *message.Message) { found = signer.add(found, m, file.Shelf != format.Own) })
+				return words, signs(nil).with(found)
+			})
 		}
 	}
 	if len(unread) == 0 {
 		return false
 	}
-	words := make([][]segment.Word, len(unread))
+	words, found := make([][]segment.Word, len(unread)), make([]signs, len(unread))
 	s.wordsAt = s.round
 	s.aside(wordKeeping, func() error {
 		for i, read := range reads {
-			words[i] = read()
+			words[i], found[i] = read()
 		}
 		return nil
 	}, func(error) {
 		for i, p := range unread {
 			if !p.gone {
-				p.words = words[i]
+				p.words, p.signs = words[i], found[i]
 			}
 		}
 	})

@@ -10,4 +10,4 @@
 
 **Cost.** Such a folder keeps the summaries of its latest deleted segments.
 
-**What is left.** A limit that still cannot hold it all. At 3 to 6 MB, 206 to 552 calls were open and `partial`, since missed messages do not come strictly by date, and the node stops once it is full. A new node of 4 or 5 MB had 9, and one of 3 or 6 MB none. `TestKnownBugACallThatComesAfterItsEndHasGoneIsOpen` has the store's part. Left to try: fetch missed keys strictly newest first.
+**What is left.** A limit that still cannot hold it all. At 3 to 6 MB, 206 to 552 calls were open and `partial`, since missed messages do not come strictly by date, and the node stops once it is full. A new node of 4 or 5 MB had 9, and one of 3 or 6 MB none. The store has since come to [remember the ends that it gives up](village.md), but not across the restart that changes a limit. `TestKnownBugACallThatComesAfterItsEndHasGoneIsOpen` has that part. Left to try: fetch missed keys strictly newest first.

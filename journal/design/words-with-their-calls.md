@@ -46,7 +46,7 @@ The long outside check then kept every promise on seed 1001.
 A call can still outlast its end, and is then marked `partial`, [also if that end was from a slow clock](../bugs/slow-close-lost-with-no-doubt.md), unless the call came late and the index has seen no word of that clock:
 
 - if callers' and desks' own words pass their share, from a ninth to a third of the room. A stranger can make calls, and say any amount about them (`TestKnownBugEndsGoBeforeTheirCallsOnceWordsFillTheirShare`);
-- if the call arrives after its end has gone, [as after a small rise of the limit](../bugs/raised-limit-opens-ended-calls.md), or in a file more than 16 MB away by date;
+- if the call arrives after its end has gone, [as after a small rise of the limit](../bugs/raised-limit-opens-ended-calls.md), and [the store has not remembered that end](../bugs/village.md#what-is-left), or in a file more than 16 MB away by date;
 - if it is the node's own, and the room for replies to those is full;
 - if the disk has no room for the piece, hangs for 5 s, or has damage in that segment.
 

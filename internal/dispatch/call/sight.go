@@ -144,3 +144,6 @@ func (t *thread) sawAll(ends, updates []*word) bool {
 	s := t.sightOf(ends, updates)
 	return (s.first || t.standIn) && !slices.ContainsFunc(updates, func(w *word) bool { return !s.saw(w) })
 }
+
+// MissedFirst reports whether an end says that its sender had not read the call's first message, which it then does not answer.
+func (b Body) MissedFirst() bool { return parseKnowledge(b.Saw).covers(unreadFirst) }

@@ -12,7 +12,6 @@ import (
 	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/dispatch/index"
 	"floodlight.example/floodlight/internal/dispatch/station"
-	"floodlight.example/floodlight/internal/support/knownbug"
 	"floodlight.example/floodlight/radio"
 	"floodlight.example/floodlight/radio/inproc"
 )
@@ -111,8 +110,10 @@ func TestFullPhoneGivesANewcomerOpenCallsThatCameTogether(t *testing.T) {
 }
 
 // Each is alone in its segment, so its piece takes a block.
-func TestKnownBugFullPhoneGivesUpOpenCallsThatCameFarApart(t *testing.T) {
-	knownbug.Shows(t, lostOf(t, 8000))
+func TestFullPhoneGivesANewcomerOpenCallsThatCameFarApart(t *testing.T) {
+	if err := lostOf(t, 8000); err != nil {
+		t.Error(err)
+	}
 }
 
 // ghostsAt has a newcomer meet three holders in turn. Each has another caller's calls of the same hour, all of them ended.
@@ -151,8 +152,42 @@ func TestNewcomerWithRoomShowsNoEndedCallOfSeveralHolders(t *testing.T) {
 	}
 }
 
-func TestKnownBugNewcomerThatFillsUpFromSeveralHoldersShowsEndedCalls(t *testing.T) {
-	knownbug.Shows(t, ghostsAt(t, phoneBytes))
+func TestNewcomerThatFillsUpFromSeveralHoldersShowsNoEndedCall(t *testing.T) {
+	if err := ghostsAt(t, phoneBytes); err != nil {
+		t.Error(err)
+	}
+}
+
+// The ends are the oldest of what it has missed, which is more than it can keep. Its neighbour has given them up, and cannot name them.
+func TestFullPhoneThatReturnsLearnsWhichCallsHaveEnded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHamlet(t)
+		var ended, open []floodlight.ID
+		for i := range 10 {
+			ended = append(ended, h.say(call.Body{Text: fmt.Sprint("Three of us upstairs ", i)}))
+		}
+		h.pass(phoneBytes)
+		h.air.SetRange(1, 2, false)
+		h.start(t.TempDir(), 4, phoneBytes)
+		h.air.SetRange(1, 4, true)
+		time.Sleep(time.Minute)
+		for i, id := range ended {
+			send(h.desk, call.Body{Act: call.Cancel, Call: id})
+			open = append(open, send(h.desk, call.Body{Text: fmt.Sprint("Two of us on the roof ", i)}))
+		}
+		for i := range 2 * phoneBytes / 2000 {
+			time.Sleep(time.Second)
+			send(h.desk, call.Body{Act: call.Cancel, Call: send(h.desk, call.Body{Text: fmt.Sprintf("%1600d", i)})})
+		}
+		time.Sleep(2 * time.Minute)
+		h.air.SetRange(2, 4, true)
+		time.Sleep(3 * time.Minute)
+		h.air.SetRange(2, 4, false)
+		shown := h.shownToANewcomer()
+		if len(shown) != len(open) || slices.ContainsFunc(open, func(id floodlight.ID) bool { return !slices.Contains(shown, id) }) {
+			t.Errorf("it passes on %d calls as open, which are not the %d that are", len(shown), len(open))
+		}
+	})
 }
 
 func send(by *station.Station, body call.Body) floodlight.ID {

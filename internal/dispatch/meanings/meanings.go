@@ -5,10 +5,12 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"fmt"
+	"slices"
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/dispatch/notice"
+	"floodlight.example/floodlight/internal/store/segment"
 )
 
 // Calls implements floodlight.Meanings for a node that trusts the keys which this function returns.
@@ -81,5 +83,21 @@ func (Calls) About(raw []byte) floodlight.ID {
 
 // Pleads takes an update, which stands in for a call whose first message has gone.
 func (Calls) Pleads(raw []byte) bool { return call.ParseIfAct(raw).Act == call.Update }
+
+// Effect errs towards a call that is open. So it takes no guest's word for an end, which a revocation can undo.
+func (Calls) Effect(raw []byte) (_ segment.Effect, device string) {
+	body, effect := call.Parse(raw), segment.NoEffect
+	switch guest := call.IsGuest(body.Device); {
+	case body.Reopen, slices.Contains([]call.Act{call.Update, call.Note, call.Join, call.Split, call.Parted}, body.Act):
+		effect = segment.Revives
+	case body.Act == call.Withdraw, body.Act == call.OnMyWay:
+		effect = segment.Retracts
+	case body.Act == call.Close && !guest && !body.MissedFirst():
+		effect = segment.Closes
+	case (body.Act == call.Cancel || body.Act == call.Resolved) && !guest:
+		effect = segment.Cancels
+	}
+	return effect, body.Device
+}
 
 var _ floodlight.Pleader = Calls(nil)

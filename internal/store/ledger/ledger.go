@@ -28,6 +28,9 @@ func Scan(layers []Layer, s Section, visit func(Entry) bool) error {
 	for i, layer := range layers {
 		sources[i].next = layer.reader(s)
 	}
+	if len(sources) == 1 {
+		return scanOne(sources[0].next, visit)
+	}
 	for {
 		var lowest *Entry
 		for i := range sources {
@@ -55,6 +58,21 @@ func Scan(layers []Layer, s Section, visit func(Entry) bool) error {
 		}
 		if !e.void() && !visit(e) {
 			return nil
+		}
+	}
+}
+
+// scanOne is Scan for one layer, which has nothing to merge.
+func scanOne(next func() ([]Entry, error), visit func(Entry) bool) error {
+	for {
+		rows, err := next()
+		if err != nil || len(rows) == 0 {
+			return err
+		}
+		for _, e := range rows {
+			if !e.void() && !visit(e) {
+				return nil
+			}
 		}
 	}
 }

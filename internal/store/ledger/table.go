@@ -101,7 +101,11 @@ func (t *Table) find(s Section, key message.Key) (Entry, bool, error) {
 func (t *Table) total(s Section) message.Summary { return t.totals[s] }
 
 func (t *Table) below(s Section, key message.Key, _ bool) (message.Summary, error) {
-	end, _ := rank(t.rows[s], key)
+	rows := t.rows[s]
+	if len(rows) == 0 || less(rows[len(rows)-1].Key, key) {
+		return t.totals[s], nil
+	}
+	end, _ := rank(rows, key)
 	return t.sumTo(s, end), nil
 }
 

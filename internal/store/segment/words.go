@@ -57,13 +57,15 @@ func (w Word) Amends(plea Word) bool {
 	return plea.Role != Reply && (w.Role == Reply || w.Role == Plea && (plea.Role == First || plea.Sent < w.Sent))
 }
 
-// Words lists those of a file, as far as it can be read.
-func (r *Reader) Words(f File, to uint64, calls Calls) []Word {
+// Words lists those of a file, as far as it can be read. It shows each that is not a First to visit.
+func (r *Reader) Words(f File, to uint64, calls Calls, visit func(*message.Message)) []Word {
 	words := []Word{}
 	for record := range r.Records(f, 0) {
 		if m, ok := Parse(record); ok && m.After() <= to {
 			if w, is := WordOf(m, calls); is {
-				words = append(words, w)
+				if words = append(words, w); w.Role != First {
+					visit(m.Message)
+				}
 			}
 		}
 	}
