@@ -113,3 +113,16 @@ The row for `anchor` in `bench/ablate` is eased too: its rig fakes the node's an
 **Sound.** The other rates and set-ups. `outOfReach`. The store model's `checkOwed`, which takes only what was told as gone, was fetched again and was never handed over, though it does not demand it. The call model's rule for a reopening. The crew's test that waits for the whole card. The judge and the radio, whose new branches need a line or a packet link. The other deleted tests, which were renamed or needed a peer of an earlier link protocol.
 
 **The act `upgrade`** rightly owes nothing across releases that cannot link. But a folder of `d15e774e` needs no conversion, so only a run from `8177236a` kills a real node while it converts.
+
+## The tests of lines
+
+They were written later, with three draws that all had to pass. Of twelve shifts, 7 broke some of those 23 tests, five in all. A sixth failed in other trials. Three causes are in the product, and are now open bugs: [a path that is overrated](../bugs/open/slow-path-is-overrated.md), twice, and [a full line that breaks](../bugs/open/status-is-late-after-a-full-line-breaks.md).
+Each old test failed a mesh that misses on half of its draws 88% of the time, and each new one does 91%. **A mesh that misses on a fifth is now caught less often:** 13 to 26% of the time, or 55% where reach may break only twice, against 49%.
+
+| test | on every draw | as a rate | missed |
+| --- | --- | --- | --- |
+| `TestTwoGroupsThatOneSlowPhoneJoinsKeepEveryPromise`, `TestNarrowLineIsHalfFilledWithStatusThatArrivesInTime` | Nothing is worse than late | Of 14, at most 2 are late, and 4 late or short of what fits | 9 of 216; 1 of 108 |
+| `TestStatusIsInTimeAfterAFullNarrowLineHasBroken` | The same | At most 4 of 14 are either | 7 of 108 |
+| `TestThinLineCarriesSOSAloneAndHoldsBackNoStatus`, by its rate | SOS are in time. All else, if nothing is refused | Some is refused: at most 4 of 14 | 3 of 63 |
+| `TestFastLineThatComesLateTakesOverFromANarrowOne` | All but refusals | Some is refused: at most 2 of 9 | 1 of 48 |
+| `TestSlowPhonesBecomeLeaves` | Nothing, as before | They have over two children: at most 2 of 9 | 1 of 36 |

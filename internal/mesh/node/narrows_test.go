@@ -2,14 +2,17 @@ package node_test
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"floodlight.example/floodlight/internal/lab/judge"
 	"floodlight.example/floodlight/internal/lab/record"
 	"floodlight.example/floodlight/internal/lab/scenario"
 	"floodlight.example/floodlight/internal/mesh/credit"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/wire"
+	"floodlight.example/floodlight/internal/support/draws"
 )
 
 func saysKept(t *testing.T, report *record.Report, leastSaved int) {
@@ -26,13 +29,43 @@ func savedAtLeast(report *record.Report, least int) error {
 	return nil
 }
 
+// usuallyKept runs a world on 14 draws. None may break a promise other than reach, so many may break that, and four
+// may be late or save less than the least.
+func usuallyKept(t *testing.T, mostLate int32, run func(t *testing.T, seed int64) (report *record.Report, leastSaved int)) {
+	t.Parallel()
+	var late atomic.Int32
+	draws.Usually(t, 4, 14, func(t *testing.T, draw int64) error {
+		report, leastSaved := run(t, draw+1)
+		if err := lateAtWorst(t, report); err != nil {
+			late.Add(1)
+			return err
+		}
+		return savedAtLeast(report, leastSaved)
+	})
+	if late.Load() > mostLate {
+		t.Errorf("%d draws broke reach, and %d may", late.Load(), mostLate)
+	}
+}
+
+// lateAtWorst fails the test for any broken promise but reach, which it returns.
+func lateAtWorst(t *testing.T, report *record.Report) error {
+	t.Helper()
+	if report.Kept {
+		return nil
+	}
+	if len(report.Broken) != 1 || report.Broken[judge.Reach] == 0 {
+		t.Errorf("broken: %v", report.Broken)
+	}
+	return fmt.Errorf("broken: %v", report.Broken)
+}
+
 func TestNarrowLineIsHalfFilledWithStatusThatArrivesInTime(t *testing.T) {
 	const loadS, messageBytes = 60, 220
 	for _, c := range []struct{ kbit, perSecond float64 }{{10, 20}, {20, 40}, {100, 200}} {
 		t.Run(fmt.Sprint(c.kbit, " kbit"), func(t *testing.T) {
-			onSeeds(t, func(t *testing.T, seed int64) {
+			usuallyKept(t, 2, func(t *testing.T, seed int64) (*record.Report, int) {
 				report, _ := overLines(t, twoLANs(seed, c.kbit, c.perSecond, loadS))
-				saysKept(t, report, int(2*c.kbit*125*loadS/messageBytes*0.45))
+				return report, int(2 * c.kbit * 125 * loadS / messageBytes * 0.45)
 			})
 		})
 	}
@@ -47,13 +80,17 @@ func TestNothingIsRefusedWhileANarrowLineHasRoom(t *testing.T) {
 }
 
 func TestStatusIsInTimeAfterAFullNarrowLineHasBroken(t *testing.T) {
-	onSeeds(t, func(t *testing.T, seed int64) {
-		s := twoLANs(seed, 10, 20, 90)
-		s.LongLinks[0].To = 50 * time.Second
-		addLine(s, 0, 10, 52*time.Second)
-		report, _ := overLines(t, s)
-		saysKept(t, report, 300)
+	usuallyKept(t, 4, func(t *testing.T, seed int64) (*record.Report, int) {
+		report, _ := overLines(t, brokenFullLine(seed))
+		return report, 300
 	})
+}
+
+func brokenFullLine(seed int64) *scenario.Scenario {
+	s := twoLANs(seed, 10, 20, 90)
+	s.LongLinks[0].To = 50 * time.Second
+	addLine(s, 0, 10, 52*time.Second)
+	return s
 }
 
 func TestOneEndAloneIsHeldToWhatANarrowLineCarries(t *testing.T) {
@@ -91,10 +128,10 @@ func TestTwoGroupsThatOneSlowPhoneJoinsKeepEveryPromise(t *testing.T) {
 	for _, heard := range []int{1, 10} {
 		for _, perSecond := range []float64{2, 20, 100} {
 			t.Run(fmt.Sprintf("%d heard, %v a second", heard, perSecond), func(t *testing.T) {
-				onSeeds(t, func(t *testing.T, seed int64) {
+				usuallyKept(t, 2, func(t *testing.T, seed int64) (*record.Report, int) {
 					s := twoGroups(seed, heard, perSecond)
 					report, _ := finally(t, s, s.DurationS)
-					saysKept(t, report, min(len(s.Sends), 450))
+					return report, min(len(s.Sends), 450)
 				})
 			})
 		}

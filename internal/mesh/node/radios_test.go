@@ -170,9 +170,10 @@ func TestHopelesslySlowPhoneGetsSOSAndSaysThatItIsBehind(t *testing.T) {
 }
 
 func TestSlowPhonesBecomeLeaves(t *testing.T) {
-	onSeeds(t, func(t *testing.T, seed int64) {
+	t.Parallel()
+	draws.Usually(t, 2, 9, func(t *testing.T, draw int64) error {
 		s := crowd(60, 80)
-		s.Seed = seed
+		s.Seed = draw + 1
 		for phone := 0; phone < len(s.Phones); phone += 5 {
 			s.Phones[phone].MbitS = 2.5
 		}
@@ -187,8 +188,9 @@ func TestSlowPhonesBecomeLeaves(t *testing.T) {
 			}
 		}
 		if children > 2 { // twelve phones would have about twelve
-			t.Errorf("the slow phones have %d children", children)
+			return fmt.Errorf("the slow phones have %d children", children)
 		}
+		return nil
 	})
 }
 

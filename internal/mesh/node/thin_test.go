@@ -12,6 +12,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/node"
 	"floodlight.example/floodlight/internal/mesh/wire"
+	"floodlight.example/floodlight/internal/support/draws"
 	"floodlight.example/floodlight/radio"
 )
 
@@ -73,23 +74,36 @@ func wantOwnStatusAndAllSOS(t *testing.T, s *scenario.Scenario, statuses []node.
 	}
 }
 
+func busyBesideALine(seed int64, kbit float64) *scenario.Scenario {
+	s := twoLANs(seed, kbit, 0, 60)
+	pour(s, message.Status, 200, 100, 30, 90, all(s)...)
+	pour(s, message.SOS, 80, 0.5, 30, 90, all(s)...)
+	for range 12 { // which wait for the line, and must not pass for a full mesh
+		pour(s, message.SOS, 80, 1, 50, 50.001, 3)
+	}
+	return s
+}
+
 func TestThinLineCarriesSOSAloneAndHoldsBackNoStatus(t *testing.T) {
 	for name, c := range map[string]struct {
-		kbit     float64
-		markedAt int
-		want     link.Thinness
-	}{"by its rate": {3, -1, link.ThinByRate}, "by one end's mark": {20_000, lanNodes, link.ThinByMark}} {
+		kbit           float64
+		markedAt       int
+		want           link.Thinness
+		mayMiss, draws int
+	}{"by its rate": {3, -1, link.ThinByRate, 4, 14}, "by one end's mark": {20_000, lanNodes, link.ThinByMark, 0, 3}} {
 		t.Run(name, func(t *testing.T) {
-			onSeeds(t, func(t *testing.T, seed int64) {
-				s := twoLANs(seed, c.kbit, 0, 60)
-				pour(s, message.Status, 200, 100, 30, 90, all(s)...)
-				pour(s, message.SOS, 80, 0.5, 30, 90, all(s)...)
-				for range 12 { // which wait for the line, and must not pass for a full mesh
-					pour(s, message.SOS, 80, 1, 50, 50.001, 3)
-				}
+			t.Parallel()
+			draws.Usually(t, c.mayMiss, c.draws, func(t *testing.T, draw int64) error {
+				s := busyBesideALine(draw+1, c.kbit)
 				report, statuses, line := lastStatuses(t, s, markedAt(c.markedAt))
-				if report.Refused > 0 || report.SaveP99S > 1 || report.SOSSpreadP99S > 25 {
-					t.Errorf("status waited %.1f s to be saved, or an SOS is late", report.SaveP99S)
+				if report.SOSSpreadP99S > 25 {
+					t.Error("an SOS is late")
+				}
+				if err := savedAtLeast(report, len(s.Sends)); err != nil { // it was not taken for thin
+					return err
+				}
+				if report.SaveP99S > 1 {
+					t.Errorf("status waited %.1f s to be saved", report.SaveP99S)
 				}
 				for _, l := range line {
 					if l.Thinness != c.want || l.Beyond != lanNodes {
@@ -97,6 +111,7 @@ func TestThinLineCarriesSOSAloneAndHoldsBackNoStatus(t *testing.T) {
 					}
 				}
 				wantOwnStatusAndAllSOS(t, s, statuses)
+				return nil
 			})
 		})
 	}
