@@ -262,6 +262,7 @@ var mechanisms = []mechanism{
 	{"overdraft-by-luck", "On a slow radio, one status from each purse is many seconds of the room", "credit TestSmallPursesOnTheRadiosPayAboutWhatTheyHold"},
 	{"every-age", "A slow radio's own queue is in no age, so an age shows a delay that is seconds old", "node TestEveryAgeIsADelayOnlyInASmallMeshOfSlowRadios"},
 	{"sparse-lateness", "A very slow radio brings too few messages for each to add only a second", "node TestAFewLateMessagesHoldStatusOnAVerySlowRadio"},
+	{"usual-size", "A town that is remaking its tree would go by the rules of a village of hubs", "node TestTownThatCountsFewForAMomentKeepsItsRoom"},
 	{"turn-lag", "Origins at different turns do not hear each other", "node TestDeniedStatusWaitsForWordOfOtherTurns"},
 	{"lend-by-lines", "Every origin with a line would empty it at the same moment", "credit TestOneOfSeveralWithLongLinesIsLentNothing"},
 	{"growing-line", "Waiting cannot cure a lasting overload", "node TestLineThatKeepsGrowingIsRefusedWithoutAWait"},

@@ -22,6 +22,8 @@ The node then took the mesh's lag off that age, though no flight is in it. These
 
 **In `phone-town` one phone's trouble passed for the mesh's.** A break or a burst shut its lot, which takes 12 s to open there. It then gave a status up after 5 to 18 s, often with no delay left.
 
+**A town counts itself as a village while its tree is remade.** On seed 609 that met word of a hub, so all had a third of the room for 30 s, and 214 of 703 status were refused. With the usual count (`usual-size`) none were.
+
 ## Each change, off by itself
 
 The seeds and draws were not tuned on. Cells are the runs that broke a promise; the way; and the status refused.
@@ -49,6 +51,8 @@ On `phone-surge` 501 to 564, where the release had 6; 13.3; 51%, and before had 
 | Both | 0; 8.6; 68% | It refuses a third more than the release. |
 | The truer age, and [headroom](one-admission.md#headroom-for-a-surge) of 15% | 2; 11.6; 62% | Headroom treats the late sign, and not its cause. |
 | A delay counts twice beside SOS, and not thrice (48 seeds, with no lag off) | 4; 13.9; 54%, for 1; 12.4; 55% | |
+
+Waiting out a trouble of 30 s, and not 20, did not change what `phone-town` refuses on its seven worst seeds. Those phones had been cut off or late for longer, and no purse is within their reach.
 
 In `overload` 3, none of these was clear of the noise: a lot that shuts at 1 s, no stretch, a slower room, or purses of 2 s. Lateness with no limit to its rise broke none of 48, and refused 78%.
 

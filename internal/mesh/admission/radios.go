@@ -42,7 +42,7 @@ func (a *Admission) gaugedRoom(elapsed time.Duration) float64 {
 	)
 	typical, own := a.flow.TypicalRate(), a.Medium.Crowding()
 	copies := min(max(typical/a.Tree.Narrowest().Rate(), 1), 1/leastShare)
-	a.copies = max(chain*math.Pow(copies/chain, a.Tree.Phones().OnesWeight()), mark.Or("parted-narrow", fade(elapsed, partedMemory)*a.copies, 0))
+	a.copies = max(chain*math.Pow(copies/chain, a.size().OnesWeight()), mark.Or("parted-narrow", fade(elapsed, partedMemory)*a.copies, 0))
 	// A slow phone's neighbours can take its delays for the air's, and among thousands some always do.
 	if a.shared *= fade(elapsed, feltMemory); !a.Tree.Wide() {
 		a.shared = max(a.shared, own)

@@ -118,6 +118,11 @@ func fade(elapsed, memory time.Duration) float64 {
 	return math.Exp(-elapsed.Seconds() / memory.Seconds())
 }
 
+// size is the mesh's. While its tree is remade, a town counts itself as a village for a moment.
+func (a *Admission) size() scale.Phones {
+	return max(a.Tree.Phones(), mark.Or("usual-size", scale.Phones(a.usualPhones), 0))
+}
+
 // reviewPiece finds the part of the room that is for the phones which the node hears. All that a piece saves
 // is owed to the rest when that returns. Only the loss of over half of the mesh is believed, unless links take turns.
 func (a *Admission) reviewPiece(elapsed time.Duration) {
@@ -126,7 +131,7 @@ func (a *Admission) reviewPiece(elapsed time.Duration) {
 	part.Smooth(&a.latePhones, phones, elapsed.Seconds(), dipMemory.Seconds())
 	late := max(a.latePhones, phones/2, 1)
 	a.word.Phones, a.piece = uint32(math.Round(late)), mark.Or("piece-room", min(2*late/a.usualPhones, 1), 1)
-	if a.Tree.HasHubs() && a.Tree.Phones().Small() {
+	if a.Tree.HasHubs() && a.size().Small() {
 		a.turnsUntil = a.Now + wire.FreshFor
 	}
 	if a.takesTurns() && mark.On("turns") {

@@ -78,3 +78,19 @@ func TestDeniedStatusWaitsForWordOfOtherTurns(t *testing.T) {
 		t.Errorf("it waited %v where links took turns, and %v elsewhere", turns, steady)
 	}
 }
+
+func TestTownThatCountsFewForAMomentKeepsItsRoom(t *testing.T) {
+	t.Parallel()
+	saved := func(dip uint32) int {
+		return savedBeside(t, 100_000, func(p *puppet) {
+			p.amend = func(a *wire.Advert) {
+				if a.Size, a.Hubs = 2000, wire.Hub(7); p.rig.now/time.Second == 29 {
+					a.Size = dip
+				}
+			}
+		}, 0, time.Second, 10*time.Second)
+	}
+	if steady, dipped := saved(2000), saved(100); 4*dipped < 3*steady {
+		t.Errorf("%d were saved after the count had dipped, and %d otherwise", dipped, steady)
+	}
+}
