@@ -68,7 +68,7 @@ type peer struct {
 	more         bool
 	toldLinks    bool
 	fragment     *piece // the last that it sent of a message that was not whole here
-	slighted     int    // packets that this gateway has sent since it heard or named that one
+	slighted     int    // packets that this gateway has sent since it named that one, or heard a piece from it
 	spells       spells
 	standing
 }
@@ -120,7 +120,10 @@ func (g *Gateway) meet(p *packet, airtime time.Duration) int {
 	g.overheard(from, airtime, missed)
 	g.jam += (min(missed, 2) - g.jam) * (1 - jamMemory)
 	sender.got, sender.sent = sender.got*memory+1, sender.sent*memory+1+missed
-	sender.serial, sender.heardAt, sender.more, sender.slighted = p.serial, g.now, p.more, 0
+	sender.serial, sender.heardAt, sender.more = p.serial, g.now, p.more
+	if len(p.labels) > 0 { // a short packet may get through where a call does not
+		sender.slighted = 0
+	}
 	g.rate(from)
 	if p.links != nil {
 		g.said[from], g.charted, sender.toldLinks = [mostPeers]float32{}, 0, true

@@ -6,6 +6,7 @@ import "math"
 
 // poll breaks a long run of packets, by giving the turn to the neighbour that has gone longest without.
 // Such a run drowns out those who are hidden from its sender, and only one between them can let them speak.
+// One that passes on what can wait polls too, since that is another's run.
 func (g *Gateway) poll(sending tier) int {
 	every := pollEvery
 	if sending > usualTier {
@@ -18,7 +19,8 @@ func (g *Gateway) poll(sending tier) int {
 			heir, most = e.to, p.slighted
 		}
 	}
-	if g.now-g.polledAt < g.span(every) || g.now-g.runFrom < g.span(every) || g.now-g.sentAt > g.span(3.5) {
+	running := g.now-g.runFrom >= g.span(every) && g.now-g.sentAt <= g.span(3.5)
+	if g.now-g.polledAt < g.span(every) || !running && sending <= usualTier {
 		return none
 	}
 	if heir != none {
