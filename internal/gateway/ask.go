@@ -95,6 +95,7 @@ func (g *Gateway) planSurvey() {
 // askDue waits longer after each asking in vain, so that a difference which cannot be mended costs little.
 func (g *Gateway) askDue() time.Duration {
 	const growth, mostGrowths = 1.75, 13
+	const leastAgain = 0.1 // turns, however few its rivals
 	source, atWork := g.source()
 	if source != none && !g.behind {
 		g.waitFrom, g.surveyed = g.now, false
@@ -112,12 +113,11 @@ func (g *Gateway) askDue() time.Duration {
 	if atWork {
 		wait += askAfterWork
 	}
-	if g.vain > 0 {
-		wait += askAgainAfter * math.Pow(growth, min(g.vain-1, mostGrowths))
-	}
+	again := when(g.vain == 0, 0) * math.Pow(growth, min(g.vain-1, mostGrowths))
+	wait += askAgainAfter * again
 	wait *= math.Pow(g.company(), askByNeighbours) * math.Pow(oldLackAsk, min(float64(g.oldestShut())/float64(g.span(100)), 1.5))
 	wait *= g.fragments * math.Pow(leadAsk, g.lead(source))
-	due := g.waitFrom + g.span(wait*g.calmly(calmAsk)*math.Pow(g.rivalry(), askByRivalry))
+	due := g.waitFrom + g.span(max(wait*g.calmly(calmAsk)*math.Pow(g.rivalry(), askByRivalry), leastAgain*again))
 	if g.vain <= hopeful {
 		due = min(due, g.surveyAt)
 	}

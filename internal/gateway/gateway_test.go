@@ -200,6 +200,19 @@ func TestItDoesNotAskForWhatHasComeAnotherWay(t *testing.T) {
 	}
 }
 
+func TestItStopsAskingForTheRestOfAMessageThatItsSenderHasForgotten(t *testing.T) {
+	l := newLone(t, 1)
+	l.run(5 * time.Minute)
+	l.hear(l.cut(signed(t, 1, 600))[0])
+	for range 100 {
+		l.run(5 * time.Second)
+		l.Hear(l.clock, (&packet{sender: 7, digest: summary()}).encode())
+	}
+	if asked := len(l.heirs()); asked > 3 {
+		t.Errorf("it asked %d times", asked)
+	}
+}
+
 func TestOneWhoAsksInVainIsTold(t *testing.T) {
 	l, m := newLone(t, 1), signed(t, 1, 60)
 	l.Offer(0, m, History)

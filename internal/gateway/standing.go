@@ -76,6 +76,9 @@ func (g *Gateway) read(from int, by *packet, began time.Duration, carried []*pie
 		}
 	}
 	denied := g.compare(s)
+	if s.level() { // so it has forgotten any message of which it sent only a part
+		g.peers[from].fragment = nil
+	}
 	g.askedInVain = len(by.labels) == 0 && by.next == g.peers[self].id && s.level() && len(denied) == 0
 	// Were all who hear it to bring it up to date, those who are hidden from each other would drown each other out.
 	leave := d.survey && by.next != g.peers[self].id && float64(len(denied)) >= manyDenied
