@@ -130,7 +130,7 @@ func (g *Gateway) offer(p *piece, odds []float32, deference [mostPeers]float32) 
 		for far := range (p.lacking & g.neighbours(e.to) &^ g.neighbours(self)).all() {
 			beyond += p.lack[far]
 		}
-		o.gains[i] = odds[i] * share * (1 + float32(beyondGain)*beyond)
+		o.gains[i] = odds[i] * share * (1 + float32(beyondGain)*min(beyond, float32(mostBeyond)))
 		o.gain, o.sole = o.gain+o.gains[i], max(o.sole, share)
 	}
 	return o

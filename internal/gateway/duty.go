@@ -24,20 +24,22 @@ func (g *Gateway) Spend(endsAt, lasts time.Duration) {
 }
 
 // MaySend is when the duty will have room for a packet of any size.
-func (g *Gateway) MaySend() time.Duration { return g.fits(g.channel.PacketBytes, 1) }
+func (g *Gateway) MaySend() time.Duration {
+	return g.fits(g.peers[self].spells, g.channel.PacketBytes, 1)
+}
 
 // dutyAllows is when a packet will fit within a share of the duty, and within all of it however much is added to the packet.
 func (g *Gateway) dutyAllows(bytes int, share float64) time.Duration {
-	return max(g.fits(bytes, share), g.MaySend())
+	return max(g.fits(g.peers[self].spells, bytes, share), g.MaySend())
 }
 
-// fits is when so many bytes will fit within a share of the duty. If they are more than the share, they may have it all.
-func (g *Gateway) fits(bytes int, share float64) time.Duration {
+// fits is when so many bytes will fit, beside some spells, within a share of the duty. If they are more than the share, they may have it all.
+func (g *Gateway) fits(used spells, bytes int, share float64) time.Duration {
 	if g.channel.Duty >= 1 {
 		return 0
 	}
 	left := time.Duration(share*g.channel.Duty*float64(DutyPeriod)) - g.channel.Airtime(bytes)
-	for _, s := range slices.Backward(g.peers[self].spells) {
+	for _, s := range slices.Backward(used) {
 		if left -= s.lasts; left < 0 {
 			return s.endsAt + DutyPeriod
 		}

@@ -16,12 +16,13 @@ type difference struct {
 }
 
 // A rift is a difference that has been seen. Some can never be mended: a node has given up a body, or hosts disagree on
-// what stays at home. So one that lasts is heeded for a few minutes at a time, ever less often. A new one is always heeded.
+// what stays at home. So one that lasts is looked into ever less often. A new one is always heeded.
 type rift struct {
 	difference
-	sweeps           int // of the surveys, when it was first seen
-	looks            int
-	heedTill, lookAt time.Duration
+	looking bool
+	lookAt  time.Duration // when this look began, or the next will
+	sweeps  int           // of the surveys, when it began
+	looks   int
 }
 
 type rifts struct {
@@ -36,20 +37,20 @@ func (g *Gateway) heeds(d difference) bool {
 		return true
 	}
 	r := g.riftOf(d)
-	if g.now >= r.lookAt {
+	searched := d.count < 0 || g.sweeps > r.sweeps+1 // what it lacks has been looked for in all of history
+	if r.looking && searched && g.now > r.lookAt+lately {
+		r.looking, r.lookAt, r.looks = false, g.now, r.looks+1
 		if r.looks > eagerLooks {
-			g.surveyedAt = g.now // so that surveys go on from where they stopped
+			r.lookAt += time.Duration(float64(lately) * math.Pow(growth, float64(min(r.looks-eagerLooks, mostGrowths))))
 		}
-		if d.count < 0 || g.sweeps > r.sweeps+1 { // all history has been searched for it
-			r.looks++
-		}
-		pause := float64(lately) * math.Pow(growth, float64(min(max(r.looks-eagerLooks, 0), mostGrowths)))
-		r.heedTill, r.lookAt = g.now+lately, g.now+time.Duration(pause)
 	}
-	if g.now >= r.heedTill {
+	if !r.looking && g.now >= r.lookAt {
+		r.looking, r.lookAt, r.sweeps = true, g.now, g.sweeps
+	}
+	if !r.looking {
 		g.ignoredAt = g.now
 	}
-	return g.now < r.heedTill
+	return r.looking
 }
 
 func (g *Gateway) riftOf(d difference) *rift {
@@ -60,6 +61,6 @@ func (g *Gateway) riftOf(d difference) *rift {
 		first := slices.MinFunc(g.known, func(a, b rift) int { return cmp.Compare(a.lookAt, b.lookAt) })
 		g.known = slices.DeleteFunc(g.known, func(r rift) bool { return r == first })
 	}
-	g.known = append(g.known, rift{difference: d, sweeps: g.sweeps})
+	g.known = append(g.known, rift{difference: d})
 	return &g.known[len(g.known)-1]
 }

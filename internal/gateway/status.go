@@ -12,8 +12,9 @@ import (
 const greetings = 3
 
 type greeting struct {
-	greeted int
-	greetAt time.Duration
+	greeted  int
+	greetAt  time.Duration
+	statuses spells // since the greetings
 	// askedInVain says that the last digest asked this gateway by name, and lacked nothing. Its sender will ask again unless it is told.
 	askedInVain bool
 	luck        float64 // from 0 to 1, for timers that outlast a contest
@@ -105,7 +106,9 @@ func (g *Gateway) beatDue() time.Duration {
 
 func (g *Gateway) statusDue() time.Duration {
 	const allOfTheDuty = 0.98
-	due := min(g.askDue(), max(g.greetAt, g.heldUntil), g.tellDue(), g.beatDue())
+	// Asking must leave room for answers, of which the least urgent may use only part of the duty.
+	mending := max(min(g.askDue(), g.tellDue()), g.fits(g.statuses, 0, statusShare))
+	due := min(mending, max(g.greetAt, g.heldUntil), g.beatDue())
 	return max(due, g.dutyAllows(g.channel.PacketBytes/2, allOfTheDuty))
 }
 
@@ -128,5 +131,7 @@ func (g *Gateway) sendStatus() {
 		g.planGreeting()
 	}
 	g.luck = g.random.Float64()
-	g.send(p, source)
+	if g.send(p, source); !greeting {
+		g.statuses.add(g.now, g.endsAt(), g.lasts)
+	}
 }

@@ -58,6 +58,7 @@ const (
 	lastOdds         = 1.7    // what the last sender counts for, whose neighbours are holding back
 	oddsByEdge       = 0.73   // the power by which a neighbour counts for more as it has fewer
 	beyondGain       = 0.61   // what a neighbour counts for more, for each beyond it that waits too
+	mostBeyond       = 3.0    // of those, or all around a hub would think themselves needed at once
 	mixRisk          = 0.72   // what a piece loses at a neighbour that lacks another of the mixture
 	leastExtra       = 0.0091 // that is worth a place in a mixture
 	leastAdded       = 0.0012 // to the mixture's worth
@@ -136,6 +137,7 @@ const (
 	tellAfter     = 12.0 // turns, for a doubt of one
 	calmTell      = 0.42 // what is left of that on a calm channel
 	spentTell     = 1.7  // how many times as long when its duty is nearly spent
+	statusShare   = 0.3  // of a limited duty, for asking and telling
 	tellByRivalry = 0.94
 	leastDoubt    = 0.015
 	mostDoubt     = 0.093 // of any one piece, since more is met by sending it

@@ -309,6 +309,55 @@ func TestDifferenceThatCannotBeMendedFallsSilentAndDelaysNoCall(t *testing.T) {
 	}
 }
 
+func TestAskingLeavesDutyForWhatCanWait(t *testing.T) {
+	draws.AtMost(t, 0, 7, func(_ *testing.T, draw int64) error {
+		seed := 100*mark.Shift + draw
+		b := county.NewBuilder(seed).Chain(5, 0.3)
+		b.Packet.PacketBytes, b.Packet.Duty, b.Duration = 51, 0.05, 4*time.Hour
+		for i := range 20 {
+			b.Call(time.Duration(200+50*i)*s, i%5, 150).Urgency = gateway.Spare
+		}
+		r := b.Play(seed)
+		if slices.Contains(slices.Concat(r.Got...), scenario.Never) || r.Idle > 0.02 {
+			return fmt.Errorf("some never crossed, or the idle load is %.3f", r.Idle)
+		}
+		return nil
+	})
+}
+
+func TestAnyGroundComesLevelAndRests(t *testing.T) {
+	draws.AtMost(t, 0, 100, func(_ *testing.T, draw int64) error {
+		seed := 100*mark.Shift + draw
+		b, random := county.NewBuilder(seed), rand.New(rand.NewPCG(uint64(seed), 1))
+		gateways := 2 + random.IntN(9)
+		for i := 1; i < gateways; i++ {
+			for j, sure := 0, random.IntN(i); j < i; j++ {
+				if j == sure || random.IntN(4) == 0 {
+					b.Join(j, i, 0.45*random.Float64(), county.Always())
+				}
+			}
+		}
+		for _, down := range random.Perm(gateways)[:random.IntN(3)] {
+			from := time.Duration(100+random.IntN(1500)) * s
+			b.Outages = append(b.Outages, county.Outage{Span: scenario.Span{From: from, To: from + time.Duration(5+random.IntN(1200))*s}, Gateway: down})
+		}
+		b.Packet.PacketBytes, b.Packet.Duty, b.Duration = []int{51, 100, 230}[random.IntN(3)], []float64{0.05, 0.1, 1}[random.IntN(3)], 4*time.Hour
+		for range 1 + random.IntN(20) {
+			b.Call(time.Duration(180+random.IntN(1800))*s, random.IntN(gateways), 1+random.IntN(300)).Urgency = gateway.Urgency(random.IntN(int(gateway.StayHome)))
+		}
+		r := b.Play(seed)
+		for call, c := range b.Calls {
+			if c.Urgency != gateway.Fleeting && last(r, call) == scenario.Never {
+				return fmt.Errorf("call %d is not everywhere", call)
+			}
+		}
+		if r.Idle > 0.02 || r.Strays > 0 {
+			return fmt.Errorf("the idle load is %.3f, and there are %d strays", r.Idle, r.Strays)
+		}
+		return nil
+	})
+}
+
 func TestCountiesThatMeetShareTheirHistory(t *testing.T) {
 	b := county.NewBuilder(mark.Shift)
 	b.Duration = 2700 * s
