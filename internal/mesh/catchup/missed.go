@@ -9,6 +9,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/retention"
+	"floodlight.example/floodlight/internal/support/mark"
 )
 
 // A message that one neighbour has given up is asked of the others, and of any that link within owedFor,
@@ -29,6 +30,9 @@ type missing struct {
 	declined, deferred []message.Key
 	denied             []denial
 	untold             link.Set // links that are to be told to search again
+	// A store that is short of room may not note a key. No search of the node then shows it, as if it were forgotten.
+	unnotedBelow [2]uint64 // by kind, a stamp
+	unnotedAt    time.Duration
 }
 
 // HasRoom reports whether the node keeps all that it is offered.
@@ -105,7 +109,7 @@ func (c *CatchUp) HasUseFor(key message.Key) bool {
 // SettleDeclined notes as missed what a link has offered and the node had no room for.
 func (c *CatchUp) SettleDeclined(s link.Slot) {
 	if len(c.declined)+len(c.deferred) > 0 {
-		if c.store.Miss(c.noteMissed(s, c.declined)); c.holdings.Spilling() {
+		if c.miss(c.noteMissed(s, c.declined)); c.holdings.Spilling() {
 			c.holdings.Postpone(c.noteMissed(s, c.deferred))
 		}
 		c.declined, c.deferred = nil, nil
@@ -126,6 +130,29 @@ func (c *CatchUp) noteMissed(from link.Slot, keys []message.Key) []message.Key {
 	return keys
 }
 
+// miss has the store note some keys. Neighbours are told to look beyond the node for any that it does not.
+func (c *CatchUp) miss(keys []message.Key) {
+	c.store.Miss(keys)
+	was, forgotten := c.unnotedBelow, c.holdings.Outlook().Forgotten
+	for _, key := range keys {
+		if !forgotten.Has(key) && !keyset.Has(c.store, key) && mark.On("unnoted") {
+			below := &c.unnotedBelow[key.Kind()]
+			*below, c.unnotedAt = max(*below, key.Stamp+1), c.Now
+		}
+	}
+	if c.unnotedBelow != was {
+		c.tellStandings()
+	}
+}
+
+// reviewUnnoted ends that once every link has been searched again, and so has any phone that takes turns, with none left unnoted.
+func (c *CatchUp) reviewUnnoted() {
+	if c.unnotedBelow != [2]uint64{} && c.Now >= c.unnotedAt+owedFor &&
+		c.Up().Where(func(s link.Slot) bool { return c.slots[s].searchedAt <= c.unnotedAt || c.unfinished.Has(s) }) == 0 {
+		c.unnotedBelow = [2]uint64{}
+	}
+}
+
 // Owe takes keys that a link has listed, and has no body for.
 func (c *CatchUp) Owe(from link.Slot, keys []message.Key) {
 	keys, outlook := c.noteMissed(from, keys), c.holdings.Outlook()
@@ -135,7 +162,7 @@ func (c *CatchUp) Owe(from link.Slot, keys []message.Key) {
 	for _, key := range keys {
 		c.noteLacked(from, key)
 	}
-	c.store.Miss(keys)
+	c.miss(keys)
 	if c.affords(keys[0].Kind(), outlook.Keeps) {
 		c.await(keys)
 	}
@@ -160,7 +187,7 @@ func (c *CatchUp) reviewMissing() {
 		!c.holdings.Spilling() && c.Now > c.staleAt+time.Second {
 		c.fetched, c.heeded = [2]int64{}, 0
 	}
-	if c.Now >= c.owedUntil {
+	if c.reviewUnnoted(); c.Now >= c.owedUntil {
 		if len(c.owed.Keys()) > 0 { // a recall may have gone on past them
 			c.recallAfresh()
 		}

@@ -89,7 +89,7 @@ func (c *CatchUp) tellStanding(s link.Slot) {
 	if c.declining.Has(s) {
 		now.Flags |= wire.Declining
 	}
-	if c.declining != 0 || c.bodiless || l.toldStanding.Flags&wire.Short != 0 || c.holdings.Short() {
+	if c.declining != 0 || c.bodiless || c.unnotedBelow != [2]uint64{} || l.toldStanding.Flags&wire.Short != 0 || c.holdings.Short() {
 		now.Flags, now.Hidden = now.Flags|wire.Short, c.hiddenFrom(s)
 	}
 	if now != l.toldStanding || c.untold.Has(s) {
@@ -104,7 +104,7 @@ func (c *CatchUp) tellStanding(s link.Slot) {
 // hiddenFrom is the stamp, for each kind, below which a search of this node may not show what its other links have.
 func (c *CatchUp) hiddenFrom(asker link.Slot) (below [2]uint64) {
 	for kind, span := range c.holdings.Outlook().Forgotten {
-		below[kind] = span.To
+		below[kind] = max(span.To, c.unnotedBelow[kind])
 		for s := range (c.Up() &^ link.Only(asker)).All() {
 			below[kind] = max(below[kind], c.slots[s].standing.Hidden[kind])
 		}

@@ -121,6 +121,31 @@ func TestNodeWithRoomIsNotCurrentUntilItHasLookedBeyondAForgetfulNeighbour(t *te
 	}
 }
 
+// A real store notes no missed keys while its syncs, or its forgetting, are behind.
+func TestRelayHidesTheKeysThatItsDiskHasNotNoted(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, wifi)
+	r.limit(1e6)
+	r.disk.tight = true
+	town, all := r.link(wire.Child), r.history(4000)
+	r.link(0, all...)
+	sawUnnoted := false
+	for range 100 {
+		r.run(3 * time.Second)
+		for _, m := range all {
+			if keyset.Has(&r.disk, m.Key) {
+				continue
+			}
+			if sawUnnoted = true; m.Key.Stamp >= town.standing.Hidden[m.Kind()] {
+				t.Fatalf("at %v no search shows %v, and the town has been told %+v", r.now, m.Key, town.standing)
+			}
+		}
+	}
+	if !sawUnnoted || town.standing.Hidden != [2]uint64{} {
+		t.Errorf("it has left keys unnoted: %v. Long after it has them all, it says %+v", sawUnnoted, town.standing)
+	}
+}
+
 // Two phones lie beyond the relay. What the first has comes in, and a crash loses questions for the second.
 func TestLostQuestionDoesNotEndACatchUp(t *testing.T) {
 	for _, lost := range []wire.Type{wire.TypeAsk, wire.TypeWant} {

@@ -44,6 +44,7 @@ type faultyDisk struct {
 	full   bool
 	spare  int // messages that it takes although it is full
 	losses uint64
+	tight  bool          // it notes no missed keys
 	orders []message.Key // that stand
 	spent  []message.Key
 	reading
@@ -54,6 +55,12 @@ type faultyDisk struct {
 func (d *faultyDisk) Losses() uint64 { return d.losses + d.Disk.Losses() }
 
 func (d *faultyDisk) Drops() uint64 { return d.losses }
+
+func (d *faultyDisk) Miss(keys []message.Key) {
+	if !d.tight {
+		d.Disk.Miss(keys)
+	}
+}
 
 func (d *faultyDisk) Orders(from inbox.Cursor) (keys, spent []message.Key, next inbox.Cursor) {
 	if from == 0 {
