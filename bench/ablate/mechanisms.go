@@ -308,6 +308,7 @@ var mechanisms = []mechanism{
 	{"short-side-lanes", "A way round the spine is a third longer, and heavy status would take it", "node TestSideLanesMayShareTheSpineBeforeStatusTakesThem"},
 	{"prompt-heights", "The spine is found by heights", "tree TestAHeightGoesUpAtOnce"},
 	{"strong-signals", "A leaf with hops to spare saves retries", "membership TestOnlyALeafWithSlackGoesFartherForAStrongSignal"},
+	{"held-up-finds", "A phone beyond a bridge claims to be current while its relay fetches what a search has found", "node TestPhoneBeyondABridgeIsToldOfWhatASearchHasFoundForItsRelay"},
 	{"unnoted", "Nobody looks beyond a relay for keys that its disk had no room to note", "node TestRelayHidesTheKeysThatItsDiskHasNotNoted"},
 	{"recall", "No search finds what a wrong clock has put in a forgotten span", "node TestForgetfulNodeIsNotCurrentUntilANeighbourHasRecalledAll"},
 	{"ask-above-forgotten", "A search of a node that has forgotten more keys takes one more question, and not dozens", "node TestSearchOfAForgetfulNodeDoesNotGoDownToTheEdgeOfWhatItRemembers"},

@@ -7,6 +7,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/retention"
 	"floodlight.example/floodlight/internal/mesh/wire"
+	"floodlight.example/floodlight/internal/support/mark"
 )
 
 const (
@@ -112,11 +113,11 @@ func (c *CatchUp) hiddenFrom(asker link.Slot) (below [2]uint64) {
 	return below
 }
 
-// heldUpFor is about how many messages wait on their way to a neighbour. Over a bridge that takes in the live
-// ones that are still on their way to this node.
+// heldUpFor is about how many messages wait on their way to a neighbour. Over a bridge that takes in those that
+// are still on their way to this node. But what a search has found for a full node, the neighbour may have had for long.
 func (c *CatchUp) heldUpFor(s link.Slot) int {
 	waiting := 0
-	if c.Tree.Bridges().Has(s) && c.current && c.lacking == 0 {
+	if c.Tree.Bridges().Has(s) && c.current && (c.lacking == 0 || !c.lacking.Has(s) && c.HasRoom() && mark.On("held-up-finds")) {
 		if waiting = c.queuedForIt(c.Up() &^ link.Only(s)); c.Puller.Outstanding(s) == 0 {
 			waiting = max(waiting, c.Puller.Missing())
 		}

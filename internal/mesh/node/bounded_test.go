@@ -250,6 +250,28 @@ func TestNotCurrentBehindAFailedDiskUntilASoundNeighbourVouches(t *testing.T) {
 	}
 }
 
+func TestPhoneBeyondABridgeIsToldOfWhatASearchHasFoundForItsRelay(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, wifi)
+	source, beyond := r.link(wire.Child), r.link(wire.Child)
+	beyond.amend = func(a *wire.Advert) { a.Exits = 0 }
+	r.run(5 * time.Second)
+	for _, m := range r.messages(1500) {
+		must(t, source.disk.Append(m))
+	}
+	source.withholds = true
+	for end := r.now + time.Minute; r.status().Missing < 1500 && r.now < end; {
+		r.run(100 * time.Millisecond)
+	}
+	if r.run(time.Second); beyond.standing.Queued < 1000 {
+		t.Errorf("the relay awaits %d messages, and has said %+v", r.status().Missing, beyond.standing)
+	}
+	source.withholds = false
+	if r.run(time.Minute); beyond.held() != 1500 || beyond.standing.Queued > 0 {
+		t.Errorf("with %d messages, the phone has been told %+v", beyond.held(), beyond.standing)
+	}
+}
+
 // unsaidBehindASlowRelay has a phone whose radio takes a tenth of a burst's rate, and another that gets everything
 // through it. It returns the most messages that either has lacked while it claimed to be current, and the
 // longest that such a claim has lasted with over a thousand lacking.
