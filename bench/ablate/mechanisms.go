@@ -310,6 +310,7 @@ var mechanisms = []mechanism{
 	{"strong-signals", "A leaf with hops to spare saves retries", "membership TestOnlyALeafWithSlackGoesFartherForAStrongSignal"},
 	{"held-up-finds", "A phone beyond a bridge claims to be current while its relay fetches what a search has found", "node TestPhoneBeyondABridgeIsToldOfWhatASearchHasFoundForItsRelay"},
 	{"unnoted", "Nobody looks beyond a relay for keys that its disk had no room to note", "node TestRelayHidesTheKeysThatItsDiskHasNotNoted"},
+	{"unnoted-stays-missed", "Each search brings such a relay more history that it has no use for", "node TestRelayHidesTheKeysThatItsDiskHasNotNoted"},
 	{"recall", "No search finds what a wrong clock has put in a forgotten span", "node TestForgetfulNodeIsNotCurrentUntilANeighbourHasRecalledAll"},
 	{"ask-above-forgotten", "A search of a node that has forgotten more keys takes one more question, and not dozens", "node TestSearchOfAForgetfulNodeDoesNotGoDownToTheEdgeOfWhatItRemembers"},
 	{"search-during-fetch", "A node must count what a full neighbour has missed, however long its own fetch takes", "node TestNodeCountsWhatANeighbourHasMissedWhileItStillFetchesFromIt"},

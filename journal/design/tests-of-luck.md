@@ -66,7 +66,7 @@ Each runs draws until one shows its bug, in batches that grow by half, side by s
 
 - [An orphan whose way round lay four hops down](../bugs/orphan-asks-in-vain.md) founded a cluster. Fixed.
 - [A loop of two parents](../bugs/loop-after-many-labels.md), in one stirred mesh of 25,000. Made rarer.
-- Behind a slow relay in a burst, a phone says that it is current while it lacks over 2,000 SOS, on about 1 draw of 30. With over 1,000 lacking, two such claims in some 300 draws lasted over 3 s. Open.
+- Behind a slow relay in a burst, a phone says that it is current while it lacks over 2,000 SOS, on about 1 draw of 30. With over 1,000 lacking, two such claims in some 300 draws lasted over 3 s. [Since fixed](../bugs/node-is-current-for-moment.md).
 - World `overload` 20068, which its test held to be on time, is late on over a third of its draws, by up to 777 breaches. Open.
 - Beside a hopelessly slow phone, about one draw in eight refuses up to 19,000 status, and about as many leave that phone late with SOS, or without some at the end. Open.
 - Behind a busy, forgetful hub with three links, a desk lacked a boat's 6,000 SOS for 13 minutes, and said that it was catching up. For seven of those, the boat had a link to the hub, and another link never changed. They came when the boat's link ended. It is draw 5 of that test, with eight bytes of entropy skipped in `node.New`. Open, and not traced.
@@ -94,7 +94,7 @@ A model that wrote none of these changes read every change to a test or a judge 
 | `TestSOSThatFillPhoneBluetoothAreOnTime` | 2 late draws of 40. It was 3, from too few draws. | No test of its own: the first late draw was 156, after some ten minutes of a core. |
 | `TestBusyForgetfulHubWithFewLinksJoinsABoatAndADesk` | 2 of 16, by up to half an hour. It was 3. | None. Draw 19 was late before `42615806`, and none of about 70 since, so it may be fixed. If a few hundred agree, allow none. |
 | `TestHopelesslySlowPhoneGetsSOSAndSaysThatItIsBehind` | 8 of 24 with refusals. As many could be late until [paths](paths.md) were measured; then none of 300 was, and now 1 may be | `TestKnownBugHopelesslySlowPhoneCanHaveOthersStatusRefused`, new |
-| `TestSlowPhoneSaysThatItIsBehind` | A false "current" on 7 of 16. One has it now. | `TestKnownBugPhoneBehindASlowRelayIsCurrentForAMoment` |
+| `TestSlowPhoneSaysThatItIsBehind` | A false "current" on 7 of 16. One has it now. | [Since fixed](../bugs/node-is-current-for-moment.md) |
 | `TestOverloadedWorldsOfTurnsSaveOnlyWhatArrivesInTime` | 20068 late on 16 of 24. Five are now. | `TestKnownBugSomeHardWorldsAreLateOnMostDraws` |
 | `TestFillingAnEmptyNode` | A duplicate in 2 fills, and half as many status again in the smallest | None, since no promise is broken. Under `-short` its sum was 16 to 107 under on 12 shifts, so a new deal may fail it once in 60. |
 

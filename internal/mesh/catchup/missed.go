@@ -89,7 +89,8 @@ func (c *CatchUp) Wants(s link.Slot, key message.Key, word gossip.Word) bool {
 		return false
 	case outlook.TooOld(key) && !c.owed.Has(key) && keyset.Has(c.store, key):
 		return false
-	case !c.affords(key.Kind(), outlook.Keeps), word.Searched() && c.pastGap(s, key):
+	case !c.affords(key.Kind(), outlook.Keeps), word.Searched() && c.pastGap(s, key),
+		word == gossip.Found && key.Stamp < c.unnotedBelow[key.Kind()] && !c.HasUseFor(key) && mark.On("unnoted-stays-missed"):
 		c.declined = append(c.declined, key)
 		c.noteGap(s, key, word)
 		return false

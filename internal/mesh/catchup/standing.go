@@ -90,7 +90,7 @@ func (c *CatchUp) tellStanding(s link.Slot) {
 	if c.declining.Has(s) {
 		now.Flags |= wire.Declining
 	}
-	if c.declining != 0 || c.bodiless || c.unnotedBelow != [2]uint64{} || l.toldStanding.Flags&wire.Short != 0 || c.holdings.Short() {
+	if c.declining != 0 || c.bodiless || l.toldStanding.Flags&wire.Short != 0 || c.holdings.Short() {
 		now.Flags, now.Hidden = now.Flags|wire.Short, c.hiddenFrom(s)
 	}
 	if now != l.toldStanding || c.untold.Has(s) {

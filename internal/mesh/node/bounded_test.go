@@ -312,6 +312,9 @@ func TestSlowPhoneSaysThatItIsBehind(t *testing.T) {
 		if lacks > 1000 {
 			miss = fmt.Errorf("a phone lacked %d messages, and claimed to be current for %v", lacks, longest)
 		}
+		if lacks > 2000 {
+			t.Error(miss)
+		}
 		if longest > 3*time.Second {
 			lasting[draw] = miss
 		}

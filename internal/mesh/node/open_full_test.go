@@ -59,14 +59,6 @@ func TestKnownBugHopelesslySlowPhoneCanHaveOthersStatusRefused(t *testing.T) {
 	knownbug.Shows(t, draws.FirstMiss(t, 300, func(t *testing.T, draw int64) error { return besideAHopelesslySlowPhone(t, draw).refused }))
 }
 
-func TestKnownBugPhoneBehindASlowRelayIsCurrentForAMoment(t *testing.T) {
-	longRun(t)
-	knownbug.Shows(t, draws.FirstMiss(t, 400, func(t *testing.T, draw int64) error {
-		lacks, _ := unsaidBehindASlowRelay(t, draw)
-		return symptomIf(lacks > 2000, "it lacked %d SOS, and claimed to be current", lacks)
-	}))
-}
-
 func TestKnownBugNeighbourCanSlowAnSOSByCallingItOld(t *testing.T) {
 	t.Parallel()
 	arrives := func(age time.Duration) bool {

@@ -127,22 +127,22 @@ func TestRelayHidesTheKeysThatItsDiskHasNotNoted(t *testing.T) {
 	r := newRig(t, wifi)
 	r.limit(1e6)
 	r.disk.tight = true
-	town, all := r.link(wire.Child), r.history(4000)
+	town, all := r.link(wire.Child), r.history(8000)
 	r.link(0, all...)
-	sawUnnoted := false
-	for range 100 {
+	for range 60 {
 		r.run(3 * time.Second)
 		for _, m := range all {
-			if keyset.Has(&r.disk, m.Key) {
-				continue
-			}
-			if sawUnnoted = true; m.Key.Stamp >= town.standing.Hidden[m.Kind()] {
+			if !keyset.Has(&r.disk, m.Key) && m.Key.Stamp >= town.standing.Hidden[m.Kind()] {
 				t.Fatalf("at %v no search shows %v, and the town has been told %+v", r.now, m.Key, town.standing)
 			}
 		}
 	}
-	if !sawUnnoted || town.standing.Hidden != [2]uint64{} {
-		t.Errorf("it has left keys unnoted: %v. Long after it has them all, it says %+v", sawUnnoted, town.standing)
+	if got := r.status().Received; got > 6000 {
+		t.Errorf("each search has brought it more that it has no use for: %d in all", got)
+	}
+	r.disk.tight = false
+	if r.run(3 * time.Minute); r.disk.Below(message.EndKey).Count != len(all) || town.standing.Hidden != [2]uint64{} {
+		t.Errorf("with room to note them, it has %d keys and says %+v", r.disk.Below(message.EndKey).Count, town.standing)
 	}
 }
 
