@@ -61,5 +61,5 @@ With three on a core it is still about a fifth slower than `b099ad5`. The check'
   without storing any of it; that was not built.
 - **Sixteen nodes on one core** (`starved_backlog`) once took 57 s of their 60 on a busy machine. On an idle one they took 32 to 38 s in three runs, and 30 to 32 at `8177236a`.
 - **Slow syncs are another fault.** In one run of `b099ad5` with each sync 0.1 s longer and CPU to spare, the town had its 8,000 after 16 s.
-  But the relays were still catching up after 80 s, and `reach` broke 31 times; the five breaches that were read were at the relays. The cause is not known. [It has been run again since](open/slow-syncs-make-full-relays-late.md).
+  But the relays were still catching up after 80 s, and `reach` broke 31 times; the five breaches that were read were at the relays. That run was not traced, but [a cause has been found since](slow-syncs-make-full-relays-late.md).
 - `told` broke in one run of 15 after that change. That was [another bug](given-up-at-end-of-history.md), which is fixed.

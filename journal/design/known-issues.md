@@ -11,6 +11,6 @@
 
 The generator's tests fail if the list is stale, if a file names a test that does not exist, or if a `TestKnownBug` has no file.
 
-**Bugs with no test.** Six got one, and each showed at the first try. A starved machine moved to [the limits](../limits.md). Missed aims for speed have none, since speed belongs in benchmarks. [Slow syncs](../bugs/open/slow-syncs-make-full-relays-late.md) showed only on real nodes.
+**Bugs with no test.** Six got one, and each showed at the first try. A starved machine moved to [the limits](../limits.md). Missed aims for speed have none, since speed belongs in benchmarks. [Slow syncs](../bugs/slow-syncs-make-full-relays-late.md) showed only on real nodes.
 
 **Fixed bugs whose tests had gone.** There were 13. Nine had gone with their mechanism, and say so. Four were of the old store, and got new tests, which the present one passed at once. So nobody has seen those four fail.
