@@ -4,7 +4,6 @@ package page_test
 
 import (
 	"errors"
-	"fmt"
 	"strings"
 	"testing"
 
@@ -19,21 +18,6 @@ func symptomIf(shows bool, what string) error {
 		return errors.New(what)
 	}
 	return nil
-}
-
-func TestKnownBugANewAlertShiftsTheDesksMap(t *testing.T) {
-	_, p := newDesk(t)
-	desk := p.openDesk(laptop)
-	top := func() float64 {
-		return browsertest.Eval[float64](desk, `document.querySelector("#map").getBoundingClientRect().top`)
-	}
-	desk.Click("#totals") // which lets it sound, and so takes a line away
-	desk.Until(`document.querySelector("#bars .ability").offsetHeight === 0`)
-	before := top()
-	p.say(call.Body{Text: "On the roof", Device: guest("hers")})
-	desk.See("#alerts", "On the roof")
-	after := top()
-	knownbug.Shows(t, symptomIf(after > before, fmt.Sprintf("the map has moved from %v to %v px", before, after)))
 }
 
 func TestKnownBugOnlyTheScreenThatSentAnOrderIsToldOfItsWithdrawal(t *testing.T) {

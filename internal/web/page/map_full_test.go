@@ -45,6 +45,32 @@ func TestCrewOpensACallFromAGridWithNoMapFile(t *testing.T) {
 	crew.See("#sheet .card", "On the roof")
 }
 
+func TestATouchChoosesNothingJustAfterAnAlertHasMovedTheMap(t *testing.T) {
+	_, p := newDesk(t)
+	p.say(call.Body{Text: "On the roof", Device: "hers", At: &call.Position{Lat: 38.314, Lon: -76.421}})
+	desk := p.openDesk(laptop)
+	painted(desk, "#map", water)
+	desk.Click("#totals") // which lets it sound, and so takes a line away
+	desk.Until(`document.querySelector("#bars .ability").offsetHeight === 0`)
+	const top = `document.querySelector("#map").getBoundingClientRect().top`
+	browsertest.Eval[any](desk, `window.was = `+top+`; window.held = performance.now() + 5000; performance.now = () => (held += 0.1); null`) // the map library spins on a clock that stands
+	p.say(call.Body{Text: "In a tree", Device: guest("his")})
+	desk.See("#alerts", "In a tree")
+	desk.Until(top + ` > was && [...document.querySelectorAll("#map canvas")].every((c) => Math.abs(c.getBoundingClientRect().height - document.querySelector("#map").clientHeight) < 2)`)
+	// The only pin is in the middle. The map takes a tap for a single one after 250 ms.
+	const touchChooses = `(async () => {
+		const target = document.querySelector("#map .ol-viewport"), box = target.getBoundingClientRect();
+		const touch = { bubbles: true, pointerType: "touch", pointerId: 9, clientX: box.left + box.width / 2, clientY: box.top + box.height / 2 };
+		for (const type of ["pointerdown", "pointerup"]) target.dispatchEvent(new PointerEvent(type, touch));
+		await new Promise((wake) => setTimeout(wake, 600));
+		return document.querySelector("#rows .chosen") !== null })()`
+	if browsertest.Eval[bool](desk, touchChooses) {
+		t.Error("a touch that was aimed before the alert has chosen a call")
+	}
+	browsertest.Eval[any](desk, "held += 1000")
+	desk.Until("await " + touchChooses)
+}
+
 func TestAnAlertMovesNoPinFromUnderTheMouse(t *testing.T) {
 	_, p := newDesk(t)
 	p.say(call.Body{Text: "On the roof", Device: "hers", At: &call.Position{Lat: 38.314, Lon: -76.421}})

@@ -21,6 +21,8 @@ const scalePx = 60;
 const retryMs = 5000;
 /** For so long after a mouse has moved over the map, somebody may be about to click. */
 const aimMs = 3000;
+/** For so long after an alert has moved the map, a finger may still be on its way to where a mark was. */
+const reachMs = 700;
 const fitting = { padding: [20, 50, 30, 50], maxZoom: 15 };
 
 export class Chart {
@@ -36,6 +38,10 @@ export class Chart {
   #retry = 0;
   /** @type {{timer: number, box: DOMRect, closely: boolean} | undefined} The ground stays where it is on the screen meanwhile. */
   #aim;
+  #width = 0;
+  #shiftedAt = -Infinity;
+  /** The last touch was aimed before the map moved. */
+  #misled = false;
 
   /**
    * @param {HTMLElement} element
@@ -48,11 +54,13 @@ export class Chart {
     element.replaceChildren(canvas, make("p", "legend", scale, this.#credit), make("p", "tools",
       tool("+", "zoomIn", () => this.#view.adjustZoom(1)), tool("−", "zoomOut", () => this.#view.adjustZoom(-1)), tool("▣", "showAll", () => this.#showAll())));
     for (const type of ["pointerdown", "wheel", "click"]) element.addEventListener(type, () => (this.#placed = true), { capture: true, passive: true });
+    element.addEventListener("pointerdown", ({ pointerType }) => (this.#misled = pointerType === "touch" && performance.now() < this.#shiftedAt + reachMs), { capture: true, passive: true });
     element.addEventListener("mousemove", () => this.#aimAt(canvas), { passive: true });
     this.#map.on("change:size", () => this.#resized(canvas.getBoundingClientRect()));
     this.#map.setTarget(canvas);
     this.#map.on("moveend", () => setText(scale, distance(scalePx * this.#metresPerPx)));
     this.#map.on("singleclick", ({ coordinate, pixel }) => {
+      if (this.#misled) return;
       const [lon = 0, lat = 0] = toLonLat(coordinate).map((degrees) => Number(degrees.toFixed(5)));
       const under = this.#map.getFeaturesAtPixel(pixel, { hitTolerance: fingerPx / 2, layerFilter: (layer) => layer.getSource() === this.#marks });
       tapped({ at: { lat, lon }, metres: Math.ceil(fingerPx * this.#metresPerPx), calls: [...new Set(under.flatMap((feature) => feature.get("call") ?? []))] });
@@ -99,6 +107,8 @@ export class Chart {
   /** @param {DOMRect} box An alert changes only its height. */
   #resized(box) {
     const aim = this.#aim;
+    if (box.width === this.#width) this.#shiftedAt = performance.now();
+    this.#width = box.width;
     if (aim?.box.width === box.width) {
       const lowerPx = (box.top + box.bottom - aim.box.top - aim.box.bottom) / 2;
       this.#view.adjustCenter([0, -lowerPx * (this.#view.getResolution() ?? 0)]);
