@@ -108,6 +108,7 @@ var mechanisms = []mechanism{
 	{"carried-rate", "A radio is at least as fast as what it has carried", "sendqueue TestRateRisesToWhatTheRadioCarries"},
 
 	// Narrow paths.
+	{"thin-pages", "A full page of keys would take a thin line a quarter of a minute", "node TestOldSOSCrossAThinLineThatComesUpToHundreds"},
 	{"untried-paths", "A new link's first load would fill a slow line for half a minute", "node TestNarrowLineThatComesUpToABacklogIsLoadedGently"},
 	{"surveys", "A path may be far slower than the radios at its ends", "node TestSOSCrossANarrowLineThatStatusFillsAndItsLinkStaysUp"},
 	{"narrow-turns", "A frame costs a narrow path as much as a message does", "node TestSOSCrossANarrowLineThatStatusFillsAndItsLinkStaysUp"},

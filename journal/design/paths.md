@@ -84,6 +84,8 @@ A router that lets one packet through at once made it worse, since the first rou
 In the simulator a starved node then closed the line as useless on 18 draws of 120, so a line now has 30 s to bring news: 1 of 120. With no limit on the search's wait, a line of 2 kbit/s was dropped for not answering on 7 draws of 48.
 To survey every new link would be simpler, but a busy machine's stalls pass for a narrow path. Only a radio that says that it is routed does any of this, so phones' radios are as before.
 
+A line of 2 or 4 kbit/s failed in the same way beside 140 or 600 SOS. It is now untried at first too, and a search lists 32 keys at a time on it, and not 256. In 130 s, 8 simulated lines of 2 kbit/s passed none before, 45 to 63 with the first change, and 71 to 78 with both. Real ones stayed up, but passed only about 10 and 20 messages a minute, the live ones included.
+
 **Still wrong:** at 4 kbit/s behind such a router, a dial takes the path for a plain one, and [no link comes up](../bugs/open/thin-line-behind-a-shaper-never-links.md). A node whose only link is a line also spends up to a third of it on trains for a minute.
 
 ## What a liar can do

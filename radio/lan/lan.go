@@ -130,7 +130,7 @@ func New(cfg Config) (*Radio, error) {
 		Limits: radio.Limits{
 			MaxLinks: cmp.Or(cfg.MaxLinks, DefaultMaxLinks), BeaconBytes: streams.BeaconBytes,
 			BitsPerSecond: cmp.Or(cfg.BitsPerSecond, DefaultBitsPerSecond), Routed: true,
-			Others: [radio.MaxMedia - 1]radio.Medium{thinMedium - 1: {BitsPerSecond: thinBitsPerSecond, Apart: true}},
+			Others: [radio.MaxMedia - 1]radio.Medium{thinMedium - 1: {BitsPerSecond: thinBitsPerSecond, Apart: true, Routed: true}},
 		},
 	})
 	if err != nil {

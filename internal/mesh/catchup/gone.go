@@ -43,8 +43,8 @@ func (c *CatchUp) tellDenied() {
 
 // answer replies to an ask from a set, and gives apart the keys that the node has no body for. It fails
 // while the disk cannot read its keys.
-func (c *CatchUp) answer(set reconcile.Set, ask wire.Part) (answer wire.Answer, gone []message.Key, ok bool) {
-	ok = c.store.Try(func() { answer = c.answerFrom(set, ask) }) == nil
+func (c *CatchUp) answer(set reconcile.Set, ask wire.Part, mostKeys int) (answer wire.Answer, gone []message.Key, ok bool) {
+	ok = c.store.Try(func() { answer = c.answerFrom(set, ask, mostKeys) }) == nil
 	answer.Keys = slices.DeleteFunc(answer.Keys, func(key message.Key) bool {
 		held := c.holdings.Holds(key)
 		if !held {
@@ -57,19 +57,19 @@ func (c *CatchUp) answer(set reconcile.Set, ask wire.Part) (answer wire.Answer, 
 
 // answerFrom has a neighbour that remembers more keys ask again without those. Its search would otherwise go down to the
 // edge of what the node has forgotten, every time.
-func (c *CatchUp) answerFrom(set reconcile.Set, ask wire.Part) wire.Answer {
+func (c *CatchUp) answerFrom(set reconcile.Set, ask wire.Part, mostKeys int) wire.Answer {
 	span := c.holdings.Outlook().Forgotten[ask.Lo.Kind()&1]
 	if edge := span.Hi(); !ask.Had && ask.Lo.Compare(edge) < 0 && edge.Compare(ask.Hi) < 0 && mark.On("ask-above-forgotten") {
 		if rest, is := reconcile.Above(set, ask, edge); is {
 			return wire.Answer{Parts: []wire.Part{rest}}
 		}
 	}
-	return reconcile.Answer(set, ask)
+	return reconcile.AnswerBriefly(set, ask, mostKeys)
 }
 
 // AnswerHeld replies to an ask of a seek.
 func (c *CatchUp) AnswerHeld(ask wire.Part) (wire.Answer, bool) {
-	answer, _, ok := c.answer(c.holdings.Stock(), ask)
+	answer, _, ok := c.answer(c.holdings.Stock(), ask, wire.MaxKeys)
 	return answer, ok
 }
 

@@ -241,6 +241,15 @@ func (c *CatchUp) owesAnswer(s link.Slot) bool {
 	return c.slots[s].session.Waiting() || c.slots[s].seek.Waiting()
 }
 
+// pageKeys is the most that one answer lists. A full page would hold up a thin line's SOS for a quarter of a minute.
+func (c *CatchUp) pageKeys(s link.Slot) int {
+	const thinPage = 32
+	if path := c.Queue.Path(s); path.Routed && (path.Thin() || path.Untried() && path.Surveying()) && mark.On("thin-pages") {
+		return thinPage
+	}
+	return wire.MaxKeys
+}
+
 func (c *CatchUp) answerAsks(s link.Slot) {
 	scratch := part.TakeScratch()
 	defer scratch.Release()
@@ -252,7 +261,7 @@ func (c *CatchUp) answerAsks(s link.Slot) {
 		if !c.Queue.Carries(s, ask.Lo.Kind()) {
 			ask = reconcile.Barren
 		}
-		answer, gone, ok := c.answer(set, ask)
+		answer, gone, ok := c.answer(set, ask, c.pageKeys(s))
 		if !ok {
 			c.TickSoon()
 			return

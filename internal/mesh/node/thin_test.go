@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -115,6 +116,20 @@ func TestThinLineCarriesSOSAloneAndHoldsBackNoStatus(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOldSOSCrossAThinLineThatComesUpToHundreds(t *testing.T) {
+	t.Parallel()
+	draws.Usually(t, 2, 8, func(t *testing.T, draw int64) error {
+		s := twoLANs(draw+1, 2, 0, 135)
+		s.LongLinks[0].From = 70 * time.Second
+		pour(s, message.SOS, 100, 20, 30, 60, 0, 1, 2, 3)
+		_, statuses, _ := lastStatuses(t, s, routedNodes)
+		if crossed := statuses[lanNodes].Received; crossed < 20 {
+			return fmt.Errorf("%d crossed in 130 s", crossed)
+		}
+		return nil
+	})
 }
 
 func TestStatusThatAThinLineLeftBehindCrossesByAWiderOne(t *testing.T) {

@@ -57,11 +57,14 @@ func summarise(set Set, r wire.Range) message.Summary {
 }
 
 // Answer replies to a neighbour's ask.
-func Answer(set Set, ask wire.Part) wire.Answer {
-	return steadily(set, func() wire.Answer { return answer(set, ask) })
+func Answer(set Set, ask wire.Part) wire.Answer { return AnswerBriefly(set, ask, wire.MaxKeys) }
+
+// AnswerBriefly lists at most so many keys, and leaves the rest to further asks.
+func AnswerBriefly(set Set, ask wire.Part, mostKeys int) wire.Answer {
+	return steadily(set, func() wire.Answer { return answer(set, ask, mostKeys) })
 }
 
-func answer(set Set, ask wire.Part) wire.Answer {
+func answer(set Set, ask wire.Part, mostKeys int) wire.Answer {
 	floor, top := set.Below(ask.Lo), set.Below(ask.Hi)
 	mine := top.Minus(floor)
 	if mine == ask.Summary || mine.Count <= 0 {
@@ -71,7 +74,7 @@ func answer(set Set, ask wire.Part) wire.Answer {
 	if listed == 0 {
 		return wire.Answer{Parts: split(set, ask.Range, floor, top, then)}
 	}
-	a := wire.Answer{Keys: set.KeysBelow(ask.Hi, min(mine.Count, listed), nil)}
+	a := wire.Answer{Keys: set.KeysBelow(ask.Hi, min(mine.Count, listed, mostKeys), nil)}
 	if len(a.Keys) > 0 && len(a.Keys) < mine.Count {
 		rest := wire.Range{Lo: ask.Lo, Hi: a.Keys[len(a.Keys)-1]}
 		a.Parts = split(set, rest, floor, set.Below(rest.Hi), then)
