@@ -217,12 +217,16 @@ func (a *atlas) shared(peer int) float32 {
 
 // rivalry is how many others could spoil this gateway's packets, as a share of the usual. A hidden one counts double.
 func (a *atlas) rivalry() float64 {
-	var hidden peerSet
+	return (float64(2*a.hidden()+len(a.around(self))) + 0.5) / (2*usualHidden + usualNeighbours)
+}
+
+// hidden is how many its neighbours hear, and this gateway does not.
+func (a *atlas) hidden() int {
+	var all peerSet
 	for _, e := range a.around(self) {
-		hidden |= a.neighbours(e.to)
+		all |= a.neighbours(e.to)
 	}
-	hidden &^= a.neighbours(self) | 1<<self
-	return (float64(2*hidden.count()+len(a.around(self))) + 0.5) / (2*usualHidden + usualNeighbours)
+	return (all &^ a.neighbours(self) &^ (1 << self)).count()
 }
 
 // company is how many neighbours this gateway has, as a share of the usual.

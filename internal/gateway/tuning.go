@@ -31,6 +31,7 @@ const (
 	windowByWeight     = 0.4  // the same of the weight
 	windowByNeighbours = 1.5  // the power of their number by which it grows
 	busyWindow         = 10.0 // turns that are added on a busy channel
+	hubWindow          = 12.0 // the same for each hidden gateway past three times its neighbours, as around a hub
 	freshWindow        = 0.12 // what is left of it for a piece that has never been sent
 	openWindow         = 0.46 // after a packet that named no heir
 	leadWindow         = 0.58 // for one that is far ahead of its neighbours

@@ -133,7 +133,8 @@ func (g *Gateway) meanWait(best *offer) float64 {
 	const restTurns = 10
 	mean := window * g.rivalry() * math.Pow(g.company(), windowByNeighbours)
 	mean /= math.Pow(float64(best.gain), windowByGain) * math.Pow(float64(best.weight), windowByWeight)
-	mean = min(mean, longestWindow) + busyWindow*g.busyness()
+	outnumbered := float64(max(g.hidden()-3*len(g.around(self)), 0))
+	mean = min(mean, longestWindow) + (busyWindow+hubWindow*outnumbered)*g.busyness()
 	mean *= math.Pow(leadWindow, g.meanLead()) * math.Pow(spentWindow, g.spent(self)) * math.Pow(soleWindow, float64(best.sole))
 	mean /= math.Pow(1+max(0, float64(g.quietFrom-g.sentAt))/float64(g.span(restTurns)), windowByRest)
 	return mean * when(best.airedAt == longAgo, freshWindow) * when(best.tier > usualTier, 2) * when(g.heldUntil == g.quietFrom, openWindow)

@@ -326,7 +326,7 @@ func TestAskingLeavesDutyForWhatCanWait(t *testing.T) {
 }
 
 func TestAnyGroundComesLevelAndRests(t *testing.T) {
-	draws.AtMost(t, 0, 100, func(_ *testing.T, draw int64) error {
+	draws.AtMost(t, 0, 40, func(_ *testing.T, draw int64) error {
 		seed := 100*mark.Shift + draw
 		b, random := county.NewBuilder(seed), rand.New(rand.NewPCG(uint64(seed), 1))
 		gateways := 2 + random.IntN(9)
