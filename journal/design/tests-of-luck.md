@@ -116,13 +116,13 @@ The row for `anchor` in `bench/ablate` is eased too: its rig fakes the node's an
 
 ## The tests of lines
 
-They were written later, with three draws that all had to pass. Of twelve shifts, 7 broke some of those 23 tests, five in all. A sixth failed in other trials. Three causes are in the product, and are now open bugs: [a path that is overrated](../bugs/open/slow-path-is-overrated.md), twice, and [a full line that breaks](../bugs/open/status-is-late-after-a-full-line-breaks.md).
+They were written later, with three draws that all had to pass. Of twelve shifts, 7 broke some of those 23 tests, five in all. A sixth failed in other trials. Three causes are in the product, and are now open bugs: [a path that is overrated](../bugs/open/slow-path-is-overrated.md), twice, and [a full line](../bugs/open/status-is-rarely-late-on-a-full-line.md), which is [mended where it breaks](../bugs/new-link-overrates-its-line.md).
 Each old test failed a mesh that misses on half of its draws 88% of the time, and each new one does 91%. **A mesh that misses on a fifth is now caught less often:** 13 to 26% of the time, or 55% where reach may break only twice, against 49%.
 
 | test | on every draw | as a rate | missed |
 | --- | --- | --- | --- |
 | `TestTwoGroupsThatOneSlowPhoneJoinsKeepEveryPromise`, `TestNarrowLineIsHalfFilledWithStatusThatArrivesInTime` | Nothing is worse than late | Of 14, at most 2 are late, and 4 late or short of what fits | 9 of 216; 1 of 108 |
-| `TestStatusIsInTimeAfterAFullNarrowLineHasBroken` | The same | At most 4 of 14 are either | 7 of 108 |
+| `TestStatusIsInTimeAfterAFullNarrowLineHasBroken` | The same | At most 4 of 14 are either, and one is late | none of 192 were late |
 | `TestThinLineCarriesSOSAloneAndHoldsBackNoStatus`, by its rate | SOS are in time. All else, if nothing is refused | Some is refused: at most 4 of 14 | 3 of 63 |
 | `TestFastLineThatComesLateTakesOverFromANarrowOne` | All but refusals | Some is refused: at most 2 of 9 | 1 of 48 |
 | `TestSlowPhonesBecomeLeaves` | Nothing, as before | They have over two children: at most 2 of 9 | 1 of 36 |

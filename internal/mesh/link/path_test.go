@@ -93,3 +93,17 @@ func TestSurveyFindsNoLessThanThePathHasJustCarried(t *testing.T) {
 		t.Errorf("it is measured at %.0f bytes a second", p.Rate())
 	}
 }
+
+// Under load, a survey can say only that the rate is between that of its padding and that of all which was unacknowledged.
+func TestSurveyUnderLoadKeepsTheRateOfAnEarlierLink(t *testing.T) {
+	const rate = 1250
+	p := link.Path{Ceiling: 1e7}
+	p.Recall(rate)
+	p.Doubt(0)
+	for padding := p.Timed(0, link.Timing{}); p.Surveying(); {
+		padding = p.Timed(0, link.Timing{Ahead: 9 * padding, Delay: uint16(1000 * padding / rate)})
+	}
+	if p.Rate() > 1.1*rate || p.Rate() < 0.9*rate {
+		t.Errorf("it was measured at %.0f bytes a second", p.Rate())
+	}
+}

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -114,12 +115,11 @@ func (p *Path) Timed(now time.Duration, t Timing) (padding int) {
 	return p.train
 }
 
-// estimate lies between the survey's two rates, which are far apart under load. So the last one stands if it can.
+// estimate lies between the survey's two rates, which are far apart under load. So the last one stands if it can,
+// though it was of an earlier link.
 func (p *Path) estimate() float64 {
-	if p.found == 0 {
-		return math.Sqrt(p.surest * p.quickest)
-	}
-	return min(max(p.found, p.surest), p.quickest)
+	last := cmp.Or(p.found, p.measured, math.Sqrt(p.surest*p.quickest))
+	return min(max(last, p.surest), p.quickest)
 }
 
 func (p *Path) conclude(now time.Duration, rate float64) {

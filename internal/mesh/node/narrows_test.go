@@ -80,7 +80,7 @@ func TestNothingIsRefusedWhileANarrowLineHasRoom(t *testing.T) {
 }
 
 func TestStatusIsInTimeAfterAFullNarrowLineHasBroken(t *testing.T) {
-	usuallyKept(t, 4, func(t *testing.T, seed int64) (*record.Report, int) {
+	usuallyKept(t, 1, func(t *testing.T, seed int64) (*record.Report, int) {
 		report, _ := overLines(t, brokenFullLine(seed))
 		return report, 300
 	})

@@ -27,10 +27,10 @@ func TestKnownBugSlowPhoneThatJoinsTwoGroupsOverratesItsRadio(t *testing.T) {
 	}))
 }
 
-func TestKnownBugStatusIsLateAfterAFullNarrowLineHasBroken(t *testing.T) {
+func TestKnownBugStatusIsRarelyLateOnAFullNarrowLine(t *testing.T) {
 	t.Parallel()
 	knownbug.Shows(t, draws.FirstMiss(t, 300, func(t *testing.T, draw int64) error {
-		report, _ := overLines(t, brokenFullLine(draw+1))
+		report, _ := overLines(t, twoLANs(draw+1, 10, 20, 60))
 		return lateAtWorst(t, report)
 	}))
 }
