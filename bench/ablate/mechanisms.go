@@ -48,6 +48,7 @@ var mechanisms = []mechanism{
 	{"no-pulling-for-cpu", "Pulls take more CPU than pushes, and two rounds", "node TestQueueForANeighbourInRoundsIsNoReasonToPull"},
 	{"fresh-first-when-throttled", "Backlog would take the CPU that late messages need", "node TestThrottledNodeGrantsBacklogLessWhileFreshMessagesAreLate"},
 	{"age-in-the-radio", "A row of throttled relays would hide a long queue in their windows", "node TestThrottledRelayAddsItsOwnQueueToAnAge"},
+	{"late-by-what-is-owed", "A relay that passes on the newest and lacks the rest would never seem late", "node TestThrottledRelayThatLacksMuchCountsAsLate"},
 	{"room-by-dependants", "A row of slow phones across a valley has no bridge, and would make status late", "node TestThrottledRelayOfALargeClusterReportsRoomByThePhonesBeyondIt"},
 	{"sos-ahead", "An SOS would wait behind a window of status at every throttled relay", "node TestThrottledRelayPassesOnAnSOSBeforeTheStatusThatCameFirst"},
 	{"sos-passes-window", "SOS would wait for the answers to status that they have long overtaken", "node TestSOSPassAFullWindowToAThrottledNeighbour"},

@@ -32,6 +32,7 @@ const (
 type capacity struct {
 	lastingRate float64 // bytes a second of fresh messages
 	mostRate    float64 // messages a second, or zero if it is not known
+	takenRate   float64 // messages a second, over lastingMemory
 	peakRate    float64 // that it has lately taken. The present rate may be low only because status is being refused
 }
 
@@ -82,6 +83,7 @@ func (f *Flow) reportRoom(elapsed time.Duration) {
 	queued := f.admission.FreshDelay() - f.borneDelay()
 	f.peakRate = max(f.peakRate*math.Exp(-elapsed.Seconds()/rateMemory.Seconds()), f.rate)
 	part.Smooth(&f.lastingRate, f.steadyShare*f.Queue.Rate(), elapsed.Seconds(), lastingMemory.Seconds())
+	part.Smooth(&f.takenRate, f.rate, elapsed.Seconds(), lastingMemory.Seconds())
 	grow := func(by time.Duration) { f.mostRate *= math.Exp(elapsed.Seconds() / by.Seconds()) }
 	switch {
 	case f.TooSlow() || mark.Off("processor-room"):
@@ -90,6 +92,8 @@ func (f *Flow) reportRoom(elapsed time.Duration) {
 		if grow(quickGrowth); f.mostRate > spareTimes*max(f.rate, part.BusyRate) {
 			f.mostRate = 0
 		}
+	case queued >= fullAt && f.inRounds: // its share of a machine was larger before the others filled that
+		f.mostRate = max(f.takenRate, part.BusyRate)
 	case queued >= fullAt:
 		f.mostRate = max(f.peakRate, part.BusyRate)
 	case queued < clearAt && f.rate > f.mostRate*2/3:

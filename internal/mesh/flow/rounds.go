@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"floodlight.example/floodlight/internal/mesh/gossip"
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/tree"
 	"floodlight.example/floodlight/internal/mesh/wire"
@@ -31,6 +32,8 @@ const (
 	roundsFor = 30 * time.Second
 	// On a machine that is full but keeps up, a frame waits up to usualLain for a core.
 	usualLain = 400 * time.Millisecond
+	// There one branch may also be usualLead ahead of another.
+	usualLead = 1500 * time.Millisecond
 	// Traffic of over oneLaneShare of a typical radio needs the side lanes.
 	oneLaneShare = 0.2
 )
@@ -78,6 +81,16 @@ func (f *Flow) Lain(s link.Slot) time.Duration {
 		return max(f.Medium.Lain(s)-usualLain, 0)
 	}
 	return 0
+}
+
+// behindNeighbours is how long a throttled node will take over the fresh messages that it has only been told of. Each change of
+// parent leaves it some. The newest are still pushed, so nothing that it takes or passes on need look late.
+func (f *Flow) behindNeighbours() time.Duration {
+	if !f.inRounds || !f.Throttled() || mark.Off("late-by-what-is-owed") {
+		return 0
+	}
+	takes := float64(f.Puller.Owed(f.Now, gossip.AnnouncedFresh)) / max(f.takenRate, gatherRate)
+	return max(time.Duration(takes*float64(time.Second))-usualLead, 0)
 }
 
 // Swamped reports whether the node is more than a round behind with some link.

@@ -193,3 +193,15 @@ func TestThrottledRelayAddsItsOwnQueueToAnAge(t *testing.T) {
 		}
 	}
 }
+
+func TestThrottledRelayThatLacksMuchCountsAsLate(t *testing.T) {
+	r, child := lateRelay(t, 200, 0)
+	parent, lazy := r.puppets[0], r.link(wire.CaughtUp)
+	lazy.deaf = true
+	r.stumble(parent, 2*time.Second)
+	told := child.watch()
+	lazy.announce(2000)
+	if r.stumble(parent, 2*time.Second); told.pressure < 2*time.Second {
+		t.Errorf("it tells of a delay of %v", told.pressure)
+	}
+}
