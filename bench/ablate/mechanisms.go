@@ -63,6 +63,8 @@ var mechanisms = []mechanism{
 	{"weak-among-sound", "A toll that all charge only hides the true distances", "node TestWeakNodeChargesNoTollAmongItsLike"},
 	{"status-by-tree-alone", "Each announcement of a message costs it a look-up", "node TestThrottledLeafPullsStatusFromTheTreeAlone"},
 	{"few-pulls", "An SOS waits for the CPU behind all that has been asked for", "node TestThrottledNodeAsksForLittleAtATime"},
+	{"short-pulls-when-behind", "SOS would wait behind status that is late anyway", "node TestThrottledLeafThatIsFarBehindAsksForLessWhileSOSCome"},
+	{"thrifty-reads-at-once", "Each of its pulls would wait for the next read", "node TestThrottledLeafDoesNotGather"},
 	{"hand-over-first", "Each step of a hand-over would wait behind another pull", "node TestThrottledLeafAsksForNothingDuringASyncUnlessTheDiskHangs"},
 	{"await-takes", "A sync that hands nothing over costs an SOS a whole round", "inbox TestSyncAwaitsTheNextTakeOnlyForAWhile"},
 	{"read-lag", "A frame that it has yet to read is not late", "node TestThrottledNodeDoesNotBlameALinkForFramesThatItHasYetToRead"},

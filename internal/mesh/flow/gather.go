@@ -63,6 +63,9 @@ func (f *Flow) gatherFor() time.Duration {
 	if f.rate < gatherRate || !f.Queue.MayBatch() || f.Medium.Crowded() || mark.Off("gathering") {
 		return 0
 	}
+	if f.thrifty && mark.On("thrifty-reads-at-once") { // its stops gather enough, and each pull would wait again
+		return 0
+	}
 	if (f.Now < f.timedUntil || f.Queue.Timing()) && mark.On("prompt-while-timed") {
 		return 0
 	}

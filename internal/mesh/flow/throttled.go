@@ -34,9 +34,11 @@ const (
 	throttledFor, longestThrottled = 8 * time.Second, 4 * time.Minute
 	// A straggler's children have leavingTime to find another parent. If they stay, it is their only way.
 	leavingTime = 4 * time.Second
-	// It asks for the messages of pulledTime at once, and at least leastPulled. So a round of asking, checking and handing
+	// It asks for the messages of usualPulled at once, and at least leastPulled. So a round of asking, checking and handing
 	// over comes to take that long, whatever the CPU. A sync of over longestSync is no part of the round.
-	pulledTime, leastPulled, longestSync = 700 * time.Millisecond, 4, 3 * time.Second
+	usualPulled, leastPulled, longestSync = 700 * time.Millisecond, 4, 3 * time.Second
+	// One that lacks farBehind messages asks for those of shortPulled.
+	farBehind, shortPulled = 1000, 300 * time.Millisecond
 	// Without a hold-up in heldUpFor, with only backlog to blame, or among its like, something else makes the round long.
 	// It then asks for sparePulled.
 	heldUpFor, sparePulled = 2 * time.Second, 128
@@ -141,8 +143,17 @@ func (f *Flow) LimitPulls(syncing bool) {
 		if f.straggler && f.Now < f.heldUpAt+heldUpFor {
 			least = leastPulled
 		}
-		f.Puller.SetMost(max(int((f.statusRate+f.oldRate)*pulledTime.Seconds()), least))
+		f.Puller.SetMost(max(int((f.statusRate+f.oldRate)*f.pulledTime().Seconds()), least))
 	}
+}
+
+// pulledTime is shorter for a leaf that will be late with its status anyway, as long as SOS come that would wait behind it.
+func (f *Flow) pulledTime() time.Duration {
+	behind := f.SOSOnly() || f.Puller.Missing() > farBehind
+	if f.thrifty && behind && f.rate-f.statusRate-f.oldRate > part.BusyRate && mark.On("short-pulls-when-behind") {
+		return shortPulled
+	}
+	return usualPulled
 }
 
 // DiskHangs reports whether one sync has lasted for so long that the CPU is not to blame.

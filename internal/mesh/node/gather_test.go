@@ -104,3 +104,11 @@ func TestNodeThatIsShortOfCPUSendsFewerAnnouncements(t *testing.T) {
 		t.Errorf("it announces %d times, and %d with CPU to spare", short, usual)
 	}
 }
+
+func TestThrottledLeafDoesNotGather(t *testing.T) {
+	r, from := gatherer(t)
+	r.runBusy(from, 7*time.Second, 100, lateBy)
+	if r.stumble(from, 3*time.Second); !r.status().Throttled || r.runBusy(from, time.Second, 100, lateBy) != 0 {
+		t.Errorf("it gathers, or is not throttled: %v", r.status().Throttled)
+	}
+}

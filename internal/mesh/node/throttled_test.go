@@ -361,3 +361,20 @@ func TestThrottledRelayTakesOnlySOSWhileItsApplicationWaitsForTheDisk(t *testing
 		}
 	}
 }
+
+func TestThrottledLeafThatIsFarBehindAsksForLessWhileSOSCome(t *testing.T) {
+	asks := func(lacked int) int {
+		r, parent, _ := throttledLeaf(t)
+		for range 10 { // so that it has a rate of old messages
+			parent.pushAged(10, wire.MaxAge)
+			r.stumble(parent, step)
+		}
+		parent.withholds = true
+		asked := parent.announce(lacked)
+		r.run(100 * time.Millisecond)
+		return *asked
+	}
+	if usual, behind := asks(100), asks(1020); behind == 0 || behind > usual*2/3 {
+		t.Errorf("it asks for %d at a time, and %d when it is far behind", usual, behind)
+	}
+}
