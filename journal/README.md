@@ -183,6 +183,7 @@ These commits are in main's history, but none of their changes is in its files. 
 - [Slow phones](design/slow-phones.md). Holds.
 - [Slow phones on a dozen machines](design/dozen-machines.md). Its rule for credit is now steeper.
 - [Less to do on a busy machine](design/busy-machines.md). Holds.
+- [A slow machine that spans the valley](design/slow-relays.md). Holds.
 - [The earlier protocol's figures](design/figures-before-the-medium.md). A record.
 - [Figures for single parts](design/figures-of-parts.md). A record.
 - [The simulator](design/simulator.md). Holds.

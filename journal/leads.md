@@ -29,3 +29,4 @@ These were reported, and have not been looked at again. One that is confirmed be
 - [A firewalled hub](bugs/firewalled-hub.md) has not been tried in series.
 - World 1011 is late on its own draw since `5ce451bd`, but on none of 60 others, where `8177236a` is late on 4.
 - Seed 31001499 of the store's model had an SOS refused on a full disk that hung. The model's send does not wait as a node's does, which may be the cause.
+- A catch-up on loopback, on a machine at a load of 140, fell from 15,000 messages a second to 350 for 14 s with its CPU idle. A throttled node's bound on pulls, or a starved one's credit for backlog, is the suspect. Not traced.

@@ -6,3 +6,69 @@
 What does such a machine spend its time on, and can it be made to keep up, with nothing refused?
 
 One host cannot say, for the reasons in [the last trials](busy-machines.md). So these are on two fleets of 7 machines of 8 cores, each with 155 phones. One machine of each may use only some of its cores.
+
+The scenario is `scenario new --phones 1085 --length 6 --seed 6401`. The trial builds take a mesh of that size for a large and deep one. From the sixth row of the table on, but for "before", the residents' sends are dealt out among all of them,
+so that half of the origins are strangers to a node's cache of keys, as at full size. Machine 3 is a town where most boats come in, and machine 4 has more of the trunk.
+**Each row is one run, and hosts took back up to 41% of some other machine in the same fleet.**
+
+## The answer
+
+A machine that is 2.7 times as slow now keeps every promise with nothing refused. **One that is four times as slow still breaks Reach, and healing misses 40 s on both.**
+
+Before, that machine's time went a quarter on signatures, an eighth on searches, 9% on syncs, 5 to 8% on the kernel's first touch of pages and 5% on Go's monitor. The rest was in many small parts, each paid at every wake-up.
+Few of its nodes could gather, since nearly each was on a long path in one of the five lanes. The fair share of a full machine is least for those that need most, which are the trunk's. So the cure is to have all the others use less.
+
+## The design
+
+`flow/rounds.go` has it, and [the protocol](../../docs/engineer/protocol.md#a-slow-processor) the figures. It applies only to a node of a large cluster that has been short of CPU, so a simulated valley with no such phones is as it was.
+[Waves](backbone.md) would have done the same for the whole mesh, but only by the root's word, and they do not let a node leave its radio unread.
+
+| slow machine; its cores | build | its µs a hand-over | SOS | any | healing | refused | promises |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 3; 3 | before | 95 | 10.6 | 26.2 | 48 | 903 | kept |
+| 3; 3 | larger groups of signatures, and cheaper searches | 111 | 10.9 | 44.6 | 63 | 580 | **broken** |
+| 3; 3 | those, rounds, and side lanes that prefer the main parent | 72 | 7.3 | 19.0 | 47 | 1 | kept |
+| 3; 3, few origins still | longer waits to pull and for a heartbeat, and no waits taken for full air | 62 | 5.1 | 16.6 | 50 | 0 | kept |
+| the same | with rounds of 900 ms that fall more slowly with height | 69 | 9.7 | 35.0 | 63 | 0 | **broken** |
+| 3; 3, many origins from here on | no falling back on pulls | 78 | 6.8 | 12.1 | 54 | 461 | kept |
+| 3; 3 | side lanes that follow the main one outright, also in bursts | 71 | 6.1 | 19.2 | 51 | 0 | kept |
+| 3; 3 and 4; 3 | wider windows, larger slices, fewer pulls of backlog | 76, 66 | 6.8, 9.7 | 15.0, 11.5 | 52, 44 | 3, 0 | kept |
+| 4; 4 | the same | 73 | 7.5 | 7.5 | 43 | 0 | kept |
+| 4; 3 | ages that count the wait in the radio | 73 | 6.7 | 11.2 | 48 | 0 | kept |
+| 3; 3 | the same, in a run whose tree split | 82 | 8.3 | 24.5 | 47 | 739 | kept |
+| 3; 3 | rounds outlast a split, and the trunk's windows are as before | 68 | **5.9** | **7.9** | 51 | 0 | kept |
+| 3; 2 | before | 129 | 42.6 | never | never | 260 | **broken** |
+| 3; 2 | as for 4 cores | 93 | 45.6 | never | never | 975 | **broken** |
+| 3; 2 | ages | 91 | 35.3 | never | never | 623 | **broken** |
+| 4; 2 | rounds outlast a split | 78 | 14.6 | never | 64 | 190 | **broken** |
+
+Times are seconds at p99, to the last phone. The commit of the trial, with a switch for most parts, is not on the main line.
+
+| by itself | gain |
+| --- | --- |
+| A search reads up to 1,024 keys in a row, and does not look for each cut by its rank | Searches fell from 12.7% of the machine to 5.5%, and to 3% with rounds. The cuts are the same |
+| Up to 256 signatures in one equation, by the library's other method | Among strangers, 37 µs each in 32s and 64s, 30 in 128s and 26 in 256s, on a busy machine. Only leaves have groups of that size |
+| Rounds | A node's calls fell from about 58 a second to 25, and its machine from 111 to 72 µs |
+| Side lanes that follow the main one | A quarter of the nodes had 25 or more hops below them in some lane, and now about a tenth. Changes of parent in those lanes fell from 1 a second to 0.1 |
+| A throttled node keeps 1.5 MB of the latest messages in memory | Reads for neighbours that were behind had been 4.8%. Not timed again |
+
+## Wrong guesses
+
+- **That the late phones were short of CPU.** On 4 cores the last status still took 15 s, at nodes that hardly waited. A leaf's window allowed 800 ms for a round trip that now took more, and so closed.
+- **That a wider window is harmless.** On the trunk, heartbeats then waited behind two seconds of messages. Only links with a long round have it.
+- **That a node in rounds can judge the air.** It allowed twice its mean wait for a core, and then eight times. Frames wait behind whole rounds, so some nodes found the air shared, and stopped gathering.
+  Once a split had made the pieces too small for side lanes, all of them did. That was three runs of eight. Such a node now leaves the air to its neighbours, so **a town whose phones are all short of CPU would not find its air full.**
+- **That lateness shows in ages.** Behind a machine on 2 cores status took 17 s, and no node measured over 1.4 s. An age left out the wait in the radio. And after each change of parent the newest were pushed,
+  while the rest waited to be pulled. That is probably why the machine that cut the valley at full size reported nothing.
+- **That longer rounds are cheaper still.** They were not, though that run's fleet was the slower one too.
+
+## Not built
+
+- **The merged check.** It would spare a stranger's key its unpacking, which is about 4 µs of 70, for 95 lines of our own on the path that refuses forgeries.
+- **An SOS that passes status in the inbox.** The inbox is a place in history, so that needs a second place and a new folder. A throttled relay takes no status while its application is behind, which has the same effect for all but one batch.
+- **Syncs that Go's monitor does not see.** A disk that hangs would then stop the radio too. With rounds the monitor takes 3 to 4%, and 8% on 2 cores.
+
+## What stands in the way
+
+- **Healing is bound by the CPU.** Three cores take about 290 messages a second at each phone, of which 200 are fresh, and the machine is 94% busy. A boat there needs 11,900 messages, or 34 s of its share.
+- **Signatures are 35%,** and nothing else has over 8%.
