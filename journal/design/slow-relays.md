@@ -72,3 +72,8 @@ Times are seconds at p99, to the last phone. The commit of the trial, with a swi
 
 - **Healing is bound by the CPU.** Three cores take about 290 messages a second at each phone, of which 200 are fresh, and the machine is 94% busy. A boat there needs 11,900 messages, or 34 s of its share.
 - **Signatures are 35%,** and nothing else has over 8%.
+
+## The second question
+
+At full size every promise held. But some phone was always 4 s behind its neighbours, and after a machine had lost power, status was refused for the sake of air that nobody shared.
+Do both show on the same fleets, if the middle machine is killed at the peak, and what cures them?
