@@ -44,10 +44,10 @@ func (a *Admission) gaugedRoom(elapsed time.Duration) float64 {
 	copies := min(max(typical/a.Tree.Narrowest().Rate(), 1), 1/leastShare)
 	a.copies = max(chain*math.Pow(copies/chain, a.size().OnesWeight()), mark.Or("parted-narrow", fade(elapsed, partedMemory)*a.copies, 0))
 	// A slow phone's neighbours can take its delays for the air's, and among thousands some always do.
-	if a.shared *= fade(elapsed, feltMemory); !a.Tree.Wide() {
+	if a.shared *= fade(elapsed, feltMemory); !a.Tree.Wide() && !a.Tree.Shrunk() {
 		a.shared = max(a.shared, own)
 	}
-	if a.Tree.Phones().BorneOutBy(a.Tree.Thrifty()) && mark.On("far-crowd") {
+	if a.Tree.Phones().BorneOutBy(a.Tree.Thrifty()) && !a.Tree.Shrunk() && mark.On("far-crowd") {
 		a.shared = max(a.shared, a.Tree.MeshCrowding())
 	}
 

@@ -30,6 +30,8 @@ const (
 	starvedCredit, recovery = 0.007, 1500 * time.Millisecond
 	// That is for a tick that waits fullWait, on a machine that is full. The credit grows by the square as the wait falls, up to mostSpare times.
 	fullWait, mostSpare = 32 * time.Millisecond, 10
+	// Rounds make for longer waits on a machine that is no fuller.
+	fullRoundsWait = 48 * time.Millisecond
 	// Each second by which fresh messages are late divides that, up to mostYield times.
 	mostYield = 8
 	// It would learn too late that a wave is too much. So in a large cluster that is the most for any node whose timers wait someWait.
@@ -79,7 +81,11 @@ func (f *Flow) affordable() float64 {
 	if late := f.lateForCPU(); late > time.Second {
 		return starvedCredit / min(late.Seconds(), mostYield)
 	}
-	spare := mark.Or("credit-by-wait", max(float64(fullWait)/float64(max(f.wait, shortestAt)), 1), 1.0)
+	full := fullWait
+	if f.inRounds && mark.On("rounds-credit") {
+		full = fullRoundsWait
+	}
+	spare := mark.Or("credit-by-wait", max(float64(full)/float64(max(f.wait, shortestAt)), 1), 1.0)
 	return starvedCredit * min(spare*spare, mostSpare) * math.Exp2(float64(max(f.Now-f.starvedUntil, 0))/float64(recovery))
 }
 
@@ -108,7 +114,9 @@ func (p *processor) shortage() float64 {
 
 // SyncSpacing is how far apart syncs are to be.
 func (f *Flow) SyncSpacing() time.Duration {
-	if f.outrun || f.Tree.Wide() && f.starved() {
+	if f.inRounds && !f.outrun {
+		return min(f.LeafRound()-leastSpacing, starvedSpacing) // so that a leaf has one in each round
+	} else if f.outrun || f.Tree.Wide() && f.starved() {
 		return starvedSpacing
 	}
 	spacing := UsualSyncSpacing

@@ -21,9 +21,13 @@ import (
 //
 // journal/design/slow-relays.md has the figures.
 const (
-	// A leaf's round is leafRound. That of a node h hops above its farthest leaf is (1+h) to the roundPower times shorter,
+	// A leaf's round is leafRound, or half of that unless its timers have waited longWait for a core within fullFor.
+	// That of a node h hops above its farthest leaf is (1+h) to the roundPower times shorter,
 	// so all those of a way down add up to about two leaves'.
 	leafRound, roundPower = 600 * time.Millisecond, 1.5
+	longWait, fullFor     = 10 * time.Millisecond, 6 * time.Second
+	// To mend a break takes several steps, so meanwhile a round is at most mendingRound.
+	mendingRound = 50 * time.Millisecond
 	// One with long rounds asks for pulses roundsApart, by which its neighbours know that.
 	roundsApart = 2 * wire.GatherStep
 	// A round has no more messages than one hand-over takes.
@@ -41,15 +45,30 @@ const (
 type rounds struct {
 	inRounds    bool
 	roundsUntil time.Duration
+	fullUntil   time.Duration // of rounds of the whole length
 }
 
 // InRounds reports whether the node works in rounds, however short its own are.
 func (f *Flow) InRounds() bool { return f.inRounds }
 
+// LeafRound is the round that the node would have as a leaf, or zero if it works in none.
+func (f *Flow) LeafRound() time.Duration {
+	switch {
+	case !f.inRounds:
+		return 0
+	case f.Now < f.fullUntil:
+		return leafRound
+	}
+	return leafRound / 2
+}
+
 // reviewRounds runs at a tick, before the node promises to be heard.
 func (f *Flow) reviewRounds() {
 	if f.ShortOfCPU() && f.Tree.Wide() { // they outlast a split, which a shortage may itself cause
 		f.roundsUntil = f.Now + roundsFor
+	}
+	if f.wait >= longWait || f.Throttled() || mark.Off("half-rounds") {
+		f.fullUntil = f.Now + fullFor
 	}
 	f.inRounds = f.mayGather && f.Now < f.roundsUntil && !f.Medium.Crowded() &&
 		f.lastingRate < oneLaneShare*f.typicalRate && mark.On("rounds")
@@ -62,7 +81,7 @@ func (f *Flow) reviewRounds() {
 }
 
 func (f *Flow) roundByPlace() time.Duration {
-	round := time.Duration(float64(leafRound) / math.Pow(float64(1+f.Tree.Height(tree.Main)), roundPower))
+	round := time.Duration(float64(f.LeafRound()) / math.Pow(float64(1+f.Tree.Height(tree.Main)), roundPower))
 	for k := tree.Main + 1; k < tree.Lanes; k++ { // a neighbour that is not in rounds may hang on the node in any
 		round = min(round, sideGather/time.Duration(1+f.Tree.Height(k)))
 	}
@@ -71,6 +90,9 @@ func (f *Flow) roundByPlace() time.Duration {
 
 // roundFor is how long the radio's events may wait. That is never longer than the neighbours have been told.
 func (f *Flow) roundFor() time.Duration {
+	if parent := f.Tree.Parent(); !f.Throttled() && (f.Tree.Adrift() || parent != link.None && f.links.Overdue(parent) > 0) && mark.On("short-rounds-adrift") {
+		return min(f.roundByPlace(), mendingRound)
+	}
 	return min(f.roundByPlace(), max(f.Queue.Round(), leafGather), time.Duration(mostInRound/f.rate*float64(time.Second)))
 }
 

@@ -10,6 +10,9 @@ import (
 	"floodlight.example/floodlight/internal/mesh/wire"
 )
 
+// lateByMuch gives a node its longest rounds.
+const lateByMuch = 20 * time.Millisecond
+
 // inLargeCluster is a node whose host can let events wait, with a parent that is far from the root in the side lanes.
 func inLargeCluster(t *testing.T) (r *rig, parent *puppet) {
 	r = newRig(t, wifi)
@@ -42,16 +45,16 @@ func TestNodeOfALargeClusterWorksInRoundsByItsHeight(t *testing.T) {
 			apart = time.Duration(payload[1]) * wire.GatherStep
 		}
 	}
-	if gathered := r.runBusy(parent, 8*time.Second, 100, lateBy); gathered != 600*time.Millisecond || apart == 0 || promise < 2*gathered {
+	if gathered := r.runBusy(parent, 8*time.Second, 100, lateByMuch); gathered != 600*time.Millisecond || apart == 0 || promise < 2*gathered {
 		t.Errorf("a leaf gathers for %v, asks for frames %v apart, and promises one in %v", gathered, apart, promise)
 	}
-	if gathered := r.runBusy(parent, 20*time.Second, 100, 0); gathered != 600*time.Millisecond {
+	if gathered := r.runBusy(parent, 25*time.Second, 100, 0); gathered != 300*time.Millisecond {
 		t.Errorf("as soon as its rounds have ended the shortage, it gathers for %v", gathered)
 	}
 	child := r.child(1, 0)
 	for height, want := range map[uint32]time.Duration{2: 75 * time.Millisecond, 30: 0} {
 		child.amend = func(a *wire.Advert) { a.Height = height }
-		if gathered := r.runBusy(parent, 8*time.Second, 100, lateBy); gathered != want || apart != 0 {
+		if gathered := r.runBusy(parent, 8*time.Second, 100, lateByMuch); gathered != want || apart != 0 {
 			t.Errorf("above a child of height %d it gathers for %v, not %v, and asks for frames %v apart", height, gathered, want, apart)
 		}
 	}
@@ -77,7 +80,7 @@ func TestSideLanesFollowTheMainOneAtANodeInRounds(t *testing.T) {
 	for _, phase := range []struct {
 		period, late time.Duration
 		side         *puppet
-	}{{8 * time.Second, 0, other}, {8 * time.Second, lateBy, parent}, {50 * time.Second, 0, other}} {
+	}{{8 * time.Second, 0, other}, {8 * time.Second, lateByMuch, parent}, {50 * time.Second, 0, other}} {
 		if r.runBusy(parent, phase.period, 50, phase.late); lanesOf(phase.side) != wire.SideLanes {
 			t.Errorf("%v late, it has %d side lanes by its parent and %d by the shorter way", phase.late, lanesOf(parent), lanesOf(other))
 		}
@@ -141,7 +144,7 @@ func TestNodeInRoundsLeavesTheTreeLongerBeforeItPulls(t *testing.T) {
 		}
 		return r.now - began
 	}
-	if usual, longer := waits(0), waits(lateBy); longer < usual+1800*time.Millisecond || longer > usual+4*time.Second {
+	if usual, longer := waits(0), waits(lateByMuch); longer < usual+1800*time.Millisecond || longer > usual+4*time.Second {
 		t.Errorf("it pulls after %v, and after %v with CPU to spare", longer, usual)
 	}
 }
@@ -203,5 +206,35 @@ func TestThrottledRelayThatLacksMuchCountsAsLate(t *testing.T) {
 	lazy.announce(2000)
 	if r.stumble(parent, 2*time.Second); told.pressure < 2*time.Second {
 		t.Errorf("it tells of a delay of %v", told.pressure)
+	}
+}
+
+func TestNodeThatWaitsLittleForACoreHasHalfRounds(t *testing.T) {
+	r, parent := inLargeCluster(t)
+	if gathered := r.runBusy(parent, 10*time.Second, 100, 5*time.Millisecond); gathered != 300*time.Millisecond {
+		t.Errorf("it gathers for %v", gathered)
+	}
+}
+
+func TestNodeHasShortRoundsWhileABreakIsMended(t *testing.T) {
+	r, parent := inLargeCluster(t)
+	r.runBusy(parent, 8*time.Second, 100, lateByMuch)
+	usual := parent.amend
+	parent.amend = func(a *wire.Advert) { usual(a); a.Adrift = 4 }
+	if gathered := r.runBusy(parent, 2*time.Second, 100, lateByMuch); gathered != 50*time.Millisecond {
+		t.Errorf("it gathers for %v", gathered)
+	}
+}
+
+func TestRoundsCountOnlyOnceInTheWaitToPull(t *testing.T) {
+	r, parent := inLargeCluster(t)
+	lazy := r.link(wire.CaughtUp)
+	lazy.deaf = true
+	r.runBusy(parent, 6*time.Second, 100, 0)
+	parent.lateMs, lazy.lateMs = 600, 600
+	r.runBusy(parent, 12*time.Second, 100, lateByMuch)
+	asked := lazy.announce(10)
+	if r.runBusy(parent, 4500*time.Millisecond, 100, lateByMuch); *asked != 10 {
+		t.Errorf("it has asked for %d of 10", *asked)
 	}
 }

@@ -36,6 +36,15 @@ func (q *Queue) leeway(slot link.Slot) time.Duration {
 	return 0
 }
 
+// Bare is a link's round trip without the long rounds at its ends. A wait of several trips would count them over and over.
+func (q *Queue) Bare(slot link.Slot, trip time.Duration) time.Duration {
+	const usualTrip = 60 * time.Millisecond
+	if (q.round > 0 || q.roundPeers.Has(slot)) && !q.throttled && mark.On("bare-trips") {
+		return min(trip, max(usualTrip, 2*q.Path(slot).Trips.Least()))
+	}
+	return trip
+}
+
 // sosPassesWindow reports whether an SOS may go although the link's window is full. A throttled node takes SOS out of turn,
 // but answers probes in theirs, so its window may close on what it has long passed on.
 func (q *Queue) sosPassesWindow(slot link.Slot) bool {

@@ -244,3 +244,23 @@ func TestPriceFarBelowTheDearestWaitsForAHeartbeat(t *testing.T) {
 		}
 	}
 }
+
+func TestCountThatHasJustShrunkBearsOutNoWordOfFullAir(t *testing.T) {
+	node := newMesh(t, 1, 1).phones[0]
+	node.Linked(0, 0)
+	hear := func(beat, phones uint32, flags wire.AdvertFlags) {
+		node.Heard(time.Duration(beat)*time.Second, 0, &wire.Advert{
+			Label: wire.Label{Rank: 9, Root: 1}, Beat: beat, Total: phones, Thrifty: 300, Flags: flags, Side: wire.Side{Crowding: 255},
+		}, step)
+	}
+	hear(1, 10_000, wire.Wide)
+	if hear(2, 1000, 0); !node.Shrunk() || node.CommonCrowding() != 0 {
+		t.Error("it believes a few phones, as soon as most others have left the count")
+	}
+	for beat := uint32(3); beat < 40; beat++ {
+		hear(beat, 1000, 0)
+	}
+	if node.Shrunk() || node.CommonCrowding() != 1 {
+		t.Error("it still does not believe them, long after")
+	}
+}
