@@ -47,6 +47,8 @@ var mechanisms = []mechanism{
 	{"short-rounds-adrift", "Each step of a repair would wait for a round", "node TestNodeHasShortRoundsWhileABreakIsMended"},
 	{"bare-trips", "A wait of several round trips would count the rounds in each", "node TestRoundsCountOnlyOnceInTheWaitToPull"},
 	{"shrunk-count", "Under a new root, a few phones' word of full air would have status refused for all", "tree TestCountThatHasJustShrunkBearsOutNoWordOfFullAir"},
+	{"rounds-credit", "One machine that is only busy would hold the backlog of a whole valley to a crawl", "node TestNodeInRoundsGrantsBacklogMoreForTheSameWait"},
+	{"read-the-rest", "A node would get one bufferful in each round, and fall ever further behind", "node TestNodeInRoundsReadsAgainAfterAFullRead"},
 	{"rounds-window", "A link's window would take the rounds at its ends for a queue, and close", "node TestWindowStaysOpenForANeighbourInRounds"},
 	{"rounds-pull-wait", "A node would pull what its parent's next round brings anyway", "node TestNodeInRoundsLeavesTheTreeLongerBeforeItPulls"},
 	{"no-pulling-for-cpu", "Pulls take more CPU than pushes, and two rounds", "node TestQueueForANeighbourInRoundsIsNoReasonToPull"},

@@ -24,10 +24,11 @@ const (
 )
 
 type gathering struct {
-	mayGather   bool
-	timedUntil  time.Duration // see timedFor
-	collectedAt time.Duration
-	collectAt   time.Duration // as Gather last asked
+	mayGather      bool
+	timedUntil     time.Duration // see timedFor
+	collectedAt    time.Duration
+	collectedBytes uint64        // that links had brought by then
+	collectAt      time.Duration // as Gather last asked
 }
 
 // AllowGathering says that the host can let the radio's events wait.
@@ -55,7 +56,7 @@ func (f *Flow) Collecting(now time.Duration) {
 		f.NoteLate(now, now-f.collectAt)
 	}
 	f.Medium.SetUnread(now - f.collectedAt)
-	f.collectedAt = now
+	f.collectedAt, f.collectedBytes = now, f.Queue.BytesReceived()
 }
 
 // gatherFor is how long the radio's events may wait, or zero.

@@ -30,6 +30,8 @@ const (
 	mendingRound = 50 * time.Millisecond
 	// One with long rounds asks for pulses roundsApart, by which its neighbours know that.
 	roundsApart = 2 * wire.GatherStep
+	// A read of fullRead bytes may have been all that the driver's buffer holds, so another follows for the rest.
+	fullRead = 40 << 10
 	// A round has no more messages than one hand-over takes.
 	mostInRound = 240
 	// Rounds end the shortage that began them, and the side lanes are dear to remake. So they go on for roundsFor.
@@ -90,6 +92,9 @@ func (f *Flow) roundByPlace() time.Duration {
 
 // roundFor is how long the radio's events may wait. That is never longer than the neighbours have been told.
 func (f *Flow) roundFor() time.Duration {
+	if f.Queue.BytesReceived()-f.collectedBytes >= fullRead && mark.On("read-the-rest") {
+		return leastGather
+	}
 	if parent := f.Tree.Parent(); !f.Throttled() && (f.Tree.Adrift() || parent != link.None && f.links.Overdue(parent) > 0) && mark.On("short-rounds-adrift") {
 		return min(f.roundByPlace(), mendingRound)
 	}

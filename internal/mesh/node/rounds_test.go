@@ -238,3 +238,36 @@ func TestRoundsCountOnlyOnceInTheWaitToPull(t *testing.T) {
 		t.Errorf("it has asked for %d of 10", *asked)
 	}
 }
+
+func TestNodeInRoundsGrantsBacklogMoreForTheSameWait(t *testing.T) {
+	r, parent := inLargeCluster(t)
+	child := r.child(1, 0)
+	r.runBusy(parent, 30*time.Second, 200, 32*time.Millisecond)
+	const least = 0.007 * wifi / 8 / 4 // for a link of no side lane
+	if granted := wire.DecodeRate(child.heard.Credit); granted < 1.4*least || granted > 3*least {
+		t.Errorf("backlog gets %.0f bytes a second, where the least is %.0f", granted, least)
+	}
+}
+
+func TestNodeInRoundsReadsAgainAfterAFullRead(t *testing.T) {
+	r, parent := inLargeCluster(t)
+	r.runBusy(parent, 8*time.Second, 100, lateByMuch)
+	for _, read := range []struct {
+		messages int
+		soon     bool
+	}{{60, true}, {5, false}} {
+		r.now = r.node.Flush(r.now)
+		r.node.Collecting(r.now)
+		parent.pushAged(read.messages, 0)
+		parent.act()
+		if r.syncing {
+			r.endSync(nil)
+		}
+		if r.node.Flush(r.now); r.syncing {
+			r.endSync(nil)
+		}
+		if wait := r.node.Flush(r.now) - r.now; wait < 20*time.Millisecond != read.soon {
+			t.Errorf("after %d large messages it waits for %v", read.messages, wait)
+		}
+	}
+}

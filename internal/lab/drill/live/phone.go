@@ -45,6 +45,7 @@ func (a *Air) Plug(number int) ([]*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
+	widen(eventsFD)
 	calls, callsFD, err := newPipe(readEnd)
 	if err != nil {
 		return nil, errors.Join(err, events.Close(), syscall.Close(eventsFD))

@@ -60,3 +60,8 @@ func rest(length time.Duration) {
 }
 
 var spareThread = runtime.GOMAXPROCS(0) > 1
+
+// widen lets a pipe hold about what a socket does, since a node may leave it unread for over half a second.
+func widen(fd int) {
+	_, _ = unix.FcntlInt(uintptr(fd), unix.F_SETPIPE_SZ, 256<<10) // a node reads a narrow one in several turns
+}

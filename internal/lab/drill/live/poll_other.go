@@ -45,3 +45,6 @@ func rest(length time.Duration) {
 	until := unix.NsecToTimeval(length.Nanoseconds())
 	_, _ = unix.Select(0, nil, nil, nil, &until)
 }
+
+// widen can do nothing here, so a node reads its pipe in several turns.
+func widen(int) {}
