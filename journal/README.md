@@ -64,6 +64,7 @@ These commits are in main's history, but none of their changes is in its files. 
 - [Jams on shared air](design/jams.md). Holds.
 - [Backlog on a long way through crowds](design/long-valley.md). Holds.
 - [A backbone with waves, for shared air](design/backbone.md). Holds.
+- [A steady 75 a second in the town, and what the backbone left worse](design/steady-load.md). Holds.
 - [The slowest hand-overs on shared air](design/stragglers.md). Holds.
 - [Room that nobody takes](design/unused-room.md). A record.
 - [An idle mesh on batteries](design/upkeep.md). Holds.

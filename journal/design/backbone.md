@@ -339,6 +339,6 @@ The slowest ways of seed 503 took 19.4 s, where the least is 3.8. The aim of 14 
 | queues | 1.7 |
 | pulls | 0.8 |
 
-The town at a steady 75 a second refused 2.4, 11.9 and 8.3% on those seeds, where 3% is allowed. Seed 401's 1.9% was luck.
+The town at a steady 75 a second refused 2.4, 11.9 and 8.3% on those seeds, where 3% is allowed. Seed 401's 1.9% was luck. [The causes](steady-load.md) were traced later, as was the mixed valley below.
 
 Where radios share no air, `tidewater-heavy` seed 1 went from 9.3 to 10.4 s since `6fefc52b`, and **`tidewater-mixed` from 15.5 to 21.4.** Each is one draw, and neither was traced. Over one phone in a hundred, the second takes 5.9 s, so a few phones set it.

@@ -39,3 +39,17 @@ func TestKnownBugWordOfASmallCrowdHoldsNoStatusThoughTheNodeHasFeltADelay(t *tes
 	lie, felt := saved(0), saved(3*time.Second)
 	knownbug.Shows(t, symptomIf(5*felt > lie, "%d were saved on its word alone, and %d after late messages", lie, felt))
 }
+
+// A relay with an eighth of the usual rate is full with three copies of this traffic, and the phones beyond it fall behind.
+func TestKnownBugPhonesThatAreFarBehindHoldNoStatusAmongThousands(t *testing.T) {
+	saved := func(delayS uint8) int {
+		r := newRig(t, wifi)
+		p := r.link(wire.Child)
+		p.pressure, p.amend = 4*delayS, func(a *wire.Advert) { a.Size = 4000 }
+		r.run(settled)
+		r.carry(p, wifi, 0.04, 15*time.Second)
+		return r.swamp(2 * time.Second)
+	}
+	calm, late := saved(0), saved(20)
+	knownbug.Shows(t, symptomIf(3*late > 2*calm, "%d were saved with some phones 20 s behind, and %d with none", late, calm))
+}
