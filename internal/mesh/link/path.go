@@ -66,11 +66,14 @@ func (p *Path) told() float64 { return min(p.Ceiling, cmp.Or(p.Claimed, p.Ceilin
 // Narrow reports whether the path has been measured, and is far slower than the radios at its ends.
 func (p *Path) Narrow() bool { return p.measured > 0 && p.measured < narrowShare*p.told() }
 
+// TrialFor is time enough for a line of 4 kbit/s to pass the first window of each end.
+const TrialFor = 20 * time.Second
+
 // Untried reports whether the path may be a slow line. A router's first round trips say nothing of that, and what is
 // put into its queue cannot be taken back. So such a path is loaded a little at a time, until a survey has ended.
 func (p *Path) Untried() bool { return p.Routed && !p.tried && mark.On("untried-paths") }
 
-// Trust says that the path has carried a load with no delay, and so needs no survey.
+// Trust says that the path has carried a load with no delay, or has lasted TrialFor, and so needs no survey.
 func (p *Path) Trust() { p.tried = true }
 
 // NarrowRate is the rate of such a path, and zero for any other.

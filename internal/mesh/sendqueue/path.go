@@ -76,6 +76,10 @@ func (q *Queue) RecallPath(slot link.Slot, rate float64) {
 // ReviewPath runs a link's timers, at a tick. leastTrip is its least round trip once that is settled, and zero until then.
 func (q *Queue) ReviewPath(now time.Duration, slot link.Slot, leastTrip time.Duration) {
 	o := &q.outlets[slot]
+	if o.path.Untried() && !o.path.Surveying() && now >= o.linkedAt+link.TrialFor {
+		o.path.Trust()
+		o.window.size = max(o.window.size, o.path.Window(leastWindow))
+	}
 	var waited time.Duration
 	if o.window.probes.Len() > 0 {
 		waited = now - o.window.probes.At(0).at
