@@ -38,7 +38,7 @@ Two million messages, by `bench/desk` on seed 42. One run each, on 32 cores and 
 | The whole rebuild | 35 s | 20 s |
 | The screen after one more key | 20 s | 0.05 s |
 
-## Ten million, to the end
+## Ten million, at first
 
 One run each, side by side on 32 cores, at `545f25f2` with the trial of signatures below. Every run ended with the right ids or counts.
 
@@ -49,7 +49,7 @@ One run each, side by side on 32 cores, at `545f25f2` with the trial of signatur
 | The slowest live SOS | 311 s | 2.3 s | 2.9 s | 2 s |
 | The slowest triage | 600 s | 1.8 s | 4.4 s | 1 s |
 
-**The last two aims are missed, and so is half the time.** At `fa5fb1c0` the slowest triage had been 4.7 to 6.5 s. With a third of a core, a desk that had been away for an hour took 229 s, and 13 s over one triage.
+**The last two aims were missed, and so was half the time.** At `fa5fb1c0` the slowest triage had been 4.7 to 6.5 s. With a third of a core, a desk that had been away for an hour took 229 s, and 13 s over one triage.
 
 ### Why a triage waits
 
@@ -60,9 +60,9 @@ Stacks of the act, and of whoever held the index's turn, were sampled each 50 ms
 | A step that had filled its memory waited for two saves, and held the turn. | Steps shrink to 100 messages and what is urgent. Those who want all of history wait out of turn. | With a save that takes minutes, an act waited 3 min, and now under 1 s (`TestASlowSaveHoldsUpOnlyThoseWhoWantAllOfHistory`). |
 | Far behind, each of an act's turns filed 3,000 messages or more. | A reader leaves history to whoever is reading all of it, who yields after each page. | **With the first, no gain in the first 50 s of 3 million:** the slowest took 2.5 and 2.7 s, for 2.3 to 3.0. I had guessed that these two were all. |
 | An empty segment counted as one that had lost messages. So the index read most segments again when they closed, and then passed over every call. A desk with live traffic did so too. | It has no version. | That was a fifth of the samples of the turn's holder, and is now none. It came after the runs above, and grew with the calls, so they may overstate the waits. |
-| Under 20,000 behind, each reader files all that is new. While the catch-up brings only SOS, that is a few thousand, and an act takes three turns behind other readers. | None. | It is what the slowest acts now show. Shorter turns would have the screen say that it is reading, and list no stations, for much of a catch-up. The act's own sync takes up to 0.5 s. |
+| Under 20,000 behind, each reader files all that is new. While the catch-up brings only SOS, that is a few thousand, and an act takes three turns behind other readers. | [Acts go first.](#acts-go-first) | |
 
-### Why it takes 340 s
+### Why it took 340 s
 
 The thread that takes messages in is busy or waits for its lock nine tenths of the time, at about 24 µs a message. Of 16 s of its CPU, the store had 4.6, signatures 3.9, and unpacking 3.8, since each message is unpacked twice. The holder's thread is busy for three fifths.
 
@@ -74,7 +74,33 @@ The thread that takes messages in is busy or waits for its lock nine tenths of t
 | Each 20 signatures handed on as soon as they are unpacked, with the ledger's change | 27,100 and 31,400, for 24,600 to 32,200 | No gain, so it was not taken. |
 | The ledger's latest 256 changes gathered apart | Not seen in the whole | A change among 4,000 pending takes 0.9 to 1.4 µs, for 1.5 to 1.9. |
 
-What is left is to unpack each message once, and to write to the store on a thread of its own.
+## Acts go first
+
+The first 2 million messages of that catch-up are SOS, which the index files only just as fast as they come. So it stays between 3,000 and 20,000 behind, where no rule for a long history acted. A log of each turn showed the desk's follow-ups, its screen and its board each holding one until they had filed all that was new. An act takes up to seven turns. The block profile had them waiting for the turn, and for the node's lock after that.
+
+A reader now says what it needs (`index/ahead.go`):
+
+| Reader | What it does in a catch-up |
+| --- | --- |
+| An act | It goes ahead of the queue. From 1,000 behind it searches what is unread for its call, and does not file it. |
+| A screen | It files what is live, and up to 8 pages while nobody else waits. It says if that leaves some unread. |
+| One that wants all of history | It gives way to anyone after a page. Just after an act's turn its pages have 100 messages. |
+| Any other | It gives way to an act after a page, and then comes back, so its answer is as whole as before. |
+
+The first 70 s of 10 million, on seed 82 and a quiet machine of 32 cores. Each row is three runs, beside one other row.
+
+| | Messages | The slowest triage | The slowest live SOS | The slowest screen |
+| --- | --- | --- | --- | --- |
+| `2fdca9b1` | 1.33 to 1.67 million | 1.7 to 2.9 s | 1.3 to 1.7 s | 1.1 to 1.3 s |
+| Only the first and last rows above, and origins by value | 1.49 to 1.88 | 0.87 to 0.97 s | **3.6 to 5.3 s** | **2.6 to 5.4 s** |
+| Also 8 threads for 4, and 5 for signatures | 1.65 to 1.93 | 0.93 to 0.98 s | 1.9 to 4.2 s | 3.3 s |
+| Also reads of 96 KB for 32, taken in at once | 1.59 to 2.12 | 0.93 to 2.1 s | 2.2 to 3.9 s | 2.0 to 2.4 s |
+
+So the live SOS had been mended already, by the empty segment's version. **My first change only moved the wait.** A screen that gave way went behind a reader of all history, which did not give way to it, and then chased the end of history for 20 pages. The other two rules are for that. More threads gained about as much as the runs differ, and longer reads hold the node's lock longer, so neither was taken from this trial.
+
+**Origins by value.** A link's list of origins interned each key, to share it with other links. Among 20,000 senders that was 7 and 15% of the thread that takes messages in, in two profiles. A real node now keeps 32 KB for each link. It was not timed apart from the index's change, which does not touch that thread.
+
+FINAL
 
 The current figures are in [what a node costs](../../docs/engineer/node-cost.md#a-desk-and-a-shelter).
 

@@ -65,7 +65,7 @@ Only files of keys with up to 200,000 messages had a filter, and none after a st
 It now makes 1.0 and fetches 7 KB. Filters are not stored, which keeps the folder's version, and are made only once messages come, so a start and an idle node cost what they did.
 
 Signatures of a catch-up are checked by three more threads, in groups of 20, while the node takes in the ones before. That begins only at 32 long reads in a second, since batched live traffic has a few, and a second thread costs a wake-up for each event.
-With cores to spare they raise the rate of a catch-up [by half](long-history.md#why-it-takes-340-s). With none they gain nothing, and take 28 MB.
+With cores to spare they raise the rate of a catch-up [by half](long-history.md#why-it-took-340-s). With none they gain nothing, and take 28 MB.
 
 ## What is left
 

@@ -11,7 +11,7 @@ At `d15e774e` a new node had a caller's name, her medicines and where she hides 
 | A guest's call key comes from her browser's secret, so her station cannot read her call afterwards | It comes from the node's identity | Every read would have needed a secret from the request, and her node could not have made or repeated a call for her. A stolen laptop now reads its own guests' calls. The API still shows a guest only her own. |
 | Answers are sealed as her words are | [They are](#answers), to a public key in her sealed part | So the open call stays small. |
 | A crew's grant says whether it reads all | Every `crew` does, and no `volunteer` | One choice at the desk in place of two. |
-| The sealed part is saved with the first or not at all | The part follows the call in one write, and a failure of the part alone is a 500 | The part names the call by its id. To save it first would also put 600 bytes ahead of the SOS, on the disk and on the air. At first each had its own sync, and kills left 10 of 24 unanswered calls without their parts. Now the node seals under its lock, once it knows the id. [A power cut or a full disk can still part them](../bugs/open/call-loses-its-sealed-part.md). |
+| The sealed part is saved with the first or not at all | The part follows the call in one write, and a failure of the part alone is a 500 | The part names the call by its id. To save it first would also put 600 bytes ahead of the SOS, on the disk and on the air. At first each had its own sync, and kills left 10 of 24 unanswered calls without their parts. Now the node seals under its lock, once it knows the id. Twelve kills among four senders then left none, for 32 before. [A power cut or a full disk can still part them](../bugs/open/call-loses-its-sealed-part.md). |
 | A caller uses the key that shuts out most | She uses the highest edition | A desk that finds a revoked reader with the key in use makes another, so two desks that revoked apart still agree. |
 | Each desk makes a key as soon as it trusts itself | Once it is a station, or has enrolled somebody | A program that only trusts its own key would have found new messages in its inbox. The county's guide makes each desk a station in its first step. |
 | Her page says if the desk has her call without its sealed part | Not built | Receipts name pleas only. |
