@@ -100,7 +100,26 @@ So the live SOS had been mended already, by the empty segment's version. **My fi
 
 **Origins by value.** A link's list of origins interned each key, to share it with other links. Among 20,000 senders that was 7 and 15% of the thread that takes messages in, in two profiles. A real node now keeps 32 KB for each link. It was not timed apart from the index's change, which does not touch that thread.
 
-FINAL
+### Ten million, with all four rules
+
+One run each at `2e306894`, on 32 cores that had no other work. The two newcomers began together, and two more runs joined them after 130 and 200 s. The others followed. All ended with the right ids or counts.
+
+| | `bench/desk`, seed 83 | `catch_up.py`, a newcomer | The same, after an hour away | The aim |
+| --- | --- | --- | --- | --- |
+| The whole catch-up | 271 s | 287 s | 24 s | 275 s |
+| The screen timed out | never | never | never | never |
+| A live SOS: typical, slowest | 0.39, 0.78 s | 0.51, **2.6 s** | 0.77, **2.4 s** | 2 s |
+| Its triage | 0.42, 0.94 s | 0.32, **1.6 s** | 0.32, 0.58 s | 1 s |
+| An old call's | 0.46, **1.03 s** | | | |
+
+The script looks only once a second, and sends its first SOS before the nodes have linked. Its newest call also took 2.1 and 2.3 s, so the slowest SOS is probably that first one. Its slowest triage is not traced. So a triage has no margin.
+
+The mesh's rounds for a node that is short of CPU came in between, so not all of the gain from 340 s is these changes'. **The holder is now near its limit.** Its one thread was 74 to 84% busy at 21,000 to 27,000 messages a second. Over a third of that is reads, since it finds each message in the ledger three times: to list it, to queue it and to send it. That was not changed.
+
+On a machine with four times its work, the rate twice fell to a few hundred a second with the CPU idle, once for 14 s. That is not traced.
+
+`big_desk.py` passed. With no index its screen and a triage took 0.6 s, and after one more key the slowest page 0.6 s.
+
 
 The current figures are in [what a node costs](../../docs/engineer/node-cost.md#a-desk-and-a-shelter).
 

@@ -35,3 +35,13 @@ The first two rows have pages in Python, in four processes. Those are themselves
 | A higher cap on connections | It raises the worst case of memory for every client. Parked ones are counted apart instead. |
 
 At `36fe42f6`, `bench/desk crowd` had its slowest SOS saved in 37 s, 24,215 requests failed, and the order reached 3,890 pages. The current figures are in [what a node costs](../../docs/engineer/node-cost.md#a-desk-and-a-shelter).
+
+## The first script, with pages that wait
+
+`shelter.py` polls each second, as the old page did. A copy differs in three things, and in no limit or check:
+
+- A second after a board that has `news`, the page asks `/page/news` with it, and allows that 28 s. A failure counts like any other.
+- Her SOS, or the end of the run, calls the wait off and closes the connection, as a browser does. So the SOS pays for a handshake.
+- It reads an answer of 204, which has no body, and obeys its `Connection: close`.
+
+At `2e306894` with 10,000 pages it passed: the slowest of 1,908 SOS took 0.69 s, in 172 MB and 0.73 of a core. That was on 32 cores, beside other runs. On five shared cores, at a load of 140 to 180 on the machine, it failed: 11,639 requests timed out, and an SOS took 13 s. The pages' four processes had the same five cores.
