@@ -192,6 +192,7 @@ var mechanisms = []mechanism{
 	{"earned-window", "A link that serves promptly is asked for more", "gossip TestWindowGrowsOnlyOnALinkThatServesPromptly"},
 	{"matters-first", "A node that is far behind fetches first what its neighbour names", "node TestNamedMattersComeFirstAndRepliesBeforeTheirPleas"},
 	{"no-calls-past-a-gap", "A catch-up that cannot keep everything leaves no gap among its SOS", "node TestCatchUpThatRunsOutOfRoomLeavesNoGapAmongItsSOS"},
+	{"pipes-newest-first", "A search may list an older range before a newer one", "node TestPipeLeavesNoGapAmongTheSOSOfANodeThatIsShortOfRoom"},
 	{"no-calls-past-a-pipes-gap", "Nor does one that fetches through a pipe", "node TestPipeLeavesNoGapAmongTheSOSOfANodeThatIsShortOfRoom"},
 	{"shuffle", "Neighbours get most of a burst from each other", "gossip TestNeighboursAskForABurstInOrdersOfTheirOwn"},
 	{"distrust", "A link that has failed to serve goes last", "gossip TestLinkThatFailedToServeGoesLast"},

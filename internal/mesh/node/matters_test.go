@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -348,13 +347,12 @@ func TestPipeLeavesNoGapAmongTheSOSOfANodeThatIsShortOfRoom(t *testing.T) {
 	far := r.diskOf(all...)
 	var asked []message.Key
 	var shortAt time.Duration
-	var first uint32 // the search. A later one finds the gap, but not always before older ranges
 	unasked := keysOf(all)
 	relay.supply(func(q wire.Piped) bool {
 		if q.Type == wire.TypeWant {
 			keys, _ := wire.ParseKeys(q.Body, nil)
 			unasked = slices.DeleteFunc(unasked, func(key message.Key) bool { return slices.Contains(keys, key) })
-			if asked, first = append(asked, keys...), cmp.Or(first, q.Number); q.Number == first && len(unasked) > 0 && keys[0].Compare(unasked[len(unasked)-1]) < 0 {
+			if asked = append(asked, keys...); len(unasked) > 0 && keys[0].Compare(unasked[len(unasked)-1]) < 0 {
 				t.Fatalf("at %v it asks for an SOS from beyond a gap", r.now)
 			}
 		}

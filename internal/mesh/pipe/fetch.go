@@ -85,10 +85,16 @@ func (p *Pipes) beginFetch(source wire.Source) {
 	p.workOnFetch(f)
 }
 
+// awaitsNewer reports whether the next SOS must wait for the search to list newer ones, since the room may run out in between.
+func (p *Pipes) awaitsNewer(f *fetch) bool {
+	return len(f.found) > 0 && f.found[0].Kind() == message.SOS && p.catchUp.KeepsCalls() && f.session.HasAbove(f.found[0]) &&
+		len(f.found) < 16*mostWindow && p.catchUp.MayFetch(message.SOS) && mark.On("pipes-newest-first")
+}
+
 // nextWants moves keys into the window, and returns them.
 func (p *Pipes) nextWants(f *fetch) (keys []message.Key) {
 	if len(f.asked) <= f.window*3/4 {
-		for ; len(f.found) > 0 && len(f.asked) < f.window; f.found = f.found[1:] {
+		for ; len(f.found) > 0 && len(f.asked) < f.window && !p.awaitsNewer(f); f.found = f.found[1:] {
 			switch key := f.found[0]; {
 			case p.fetchOf(key) != nil || p.holdings.Had(key) || key.Kind() == message.SOS && key.Compare(f.gap) < 0:
 			case p.catchUp.MayFetch(key.Kind()):
@@ -109,7 +115,7 @@ func (p *Pipes) workOnFetch(f *fetch) {
 	for some := range slices.Chunk(p.nextWants(f), wire.MaxKeys) {
 		put(wire.TypeWant, wire.AppendKeys(nil, some))
 	}
-	if len(f.found) < 2*mostWindow && (likely(f.Source) || p.Now >= p.paidAt-vainAhead) {
+	if (len(f.found) < 2*mostWindow || p.awaitsNewer(f)) && (likely(f.Source) || p.Now >= p.paidAt-vainAhead) {
 		mostKeys := wire.MaxKeys + int(f.trip/max(recordShare*p.Queue.Airtime(part.KeyBytes), time.Microsecond))
 		f.session.Ask(p.holdings.Stored(), p.catchUp.MayFetch, min(mostKeys, 16*mostWindow), func(ask wire.Part) {
 			put(wire.TypeAsk, wire.AppendAsk(nil, ask))
@@ -164,6 +170,9 @@ func (p *Pipes) onReply(r wire.Piped) {
 	} else {
 		a.Keys = slices.DeleteFunc(a.Keys, needless)
 		f.found, f.listed = append(f.found, a.Keys...), f.listed || len(a.Keys) > 0
+		if p.catchUp.KeepsCalls() && len(a.Keys) > 0 {
+			slices.SortFunc(f.found, func(a, b message.Key) int { return b.Compare(a) })
+		}
 	}
 	p.Work()
 }

@@ -201,6 +201,12 @@ func (s *Session) Expected() (keys int) {
 	return keys
 }
 
+// HasAbove reports whether the search has yet to go through some range above a key.
+func (s *Session) HasAbove(key message.Key) bool {
+	above := func(d difference) bool { return d.Lo.Compare(key) > 0 }
+	return slices.ContainsFunc(s.asked, above) || len(s.pending) > 0 && above(s.pending[len(s.pending)-1])
+}
+
 // Idle reports whether no search is under way.
 func (s *Session) Idle() bool { return len(s.pending) == 0 && len(s.asked) == 0 }
 
