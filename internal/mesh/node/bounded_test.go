@@ -305,22 +305,16 @@ func unsaidBehindASlowRelay(t *testing.T, draw int64) (most int, longest time.Du
 
 func TestSlowPhoneSaysThatItIsBehind(t *testing.T) {
 	t.Parallel()
-	const count = 16
-	lasting := make([]error, count)
-	draws.Usually(t, 7, count, func(t *testing.T, draw int64) (miss error) {
+	draws.Usually(t, 4, 16, func(t *testing.T, draw int64) (miss error) {
 		lacks, longest := unsaidBehindASlowRelay(t, draw)
 		if lacks > 1000 {
 			miss = fmt.Errorf("a phone lacked %d messages, and claimed to be current for %v", lacks, longest)
 		}
-		if lacks > 2000 {
+		if lacks > 2000 || longest > 3*time.Second {
 			t.Error(miss)
-		}
-		if longest > 3*time.Second {
-			lasting[draw] = miss
 		}
 		return miss
 	})
-	draws.Few(t, 2, lasting)
 }
 
 // A crowd goes through three times what its disks hold, and the origin's copies are not counted.

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"floodlight.example/floodlight/internal/lab/judge"
 	"floodlight.example/floodlight/internal/lab/record"
 	"floodlight.example/floodlight/internal/lab/scenario"
+	"floodlight.example/floodlight/internal/lab/sim"
 	"floodlight.example/floodlight/internal/mesh/credit"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/wire"
@@ -29,14 +31,14 @@ func savedAtLeast(report *record.Report, least int) error {
 	return nil
 }
 
-// usuallyKept runs a world on 14 draws. None may break a promise other than reach, so many may break that, and four
+// usuallyKept runs a world of such nodes on 14 draws. None may be worse than late, so many may be late, and four
 // may be late or save less than the least.
-func usuallyKept(t *testing.T, mostLate int32, run func(t *testing.T, seed int64) (report *record.Report, leastSaved int)) {
+func usuallyKept(t *testing.T, mostLate int32, nodes sim.Factory, run func(t *testing.T, seed int64) (report *record.Report, leastSaved int)) {
 	t.Parallel()
 	var late atomic.Int32
 	draws.Usually(t, 4, 14, func(t *testing.T, draw int64) error {
 		report, leastSaved := run(t, draw+1)
-		if err := lateAtWorst(t, report); err != nil {
+		if err := lateAtWorst(t, report, nodes); err != nil {
 			late.Add(1)
 			return err
 		}
@@ -47,8 +49,9 @@ func usuallyKept(t *testing.T, mostLate int32, run func(t *testing.T, seed int64
 	}
 }
 
-// lateAtWorst fails the test for any broken promise but reach, which it returns.
-func lateAtWorst(t *testing.T, report *record.Report) error {
+// lateAtWorst fails the test for any broken promise but reach, which it returns. What is still owed at the end
+// must come in a longer run of the same nodes.
+func lateAtWorst(t *testing.T, report *record.Report, nodes sim.Factory) error {
 	t.Helper()
 	if report.Kept {
 		return nil
@@ -56,14 +59,25 @@ func lateAtWorst(t *testing.T, report *record.Report) error {
 	if len(report.Broken) != 1 || report.Broken[judge.Reach] == 0 {
 		t.Errorf("broken: %v", report.Broken)
 	}
+	if stillOwes(report) {
+		longer := *report.Run.World
+		longer.DurationS += 120
+		if again := simulate(t, &longer, sim.Options{Factory: nodes}); stillOwes(again) {
+			t.Errorf("a message never came, and these are broken: %v", again.Broken)
+		}
+	}
 	return fmt.Errorf("broken: %v", report.Broken)
+}
+
+func stillOwes(report *record.Report) bool {
+	return slices.ContainsFunc(report.Promises, func(p judge.Promise) bool { return p.NeverCame > 0 })
 }
 
 func TestNarrowLineIsHalfFilledWithStatusThatArrivesInTime(t *testing.T) {
 	const loadS, messageBytes = 60, 220
 	for _, c := range []struct{ kbit, perSecond float64 }{{10, 20}, {20, 40}, {100, 200}} {
 		t.Run(fmt.Sprint(c.kbit, " kbit"), func(t *testing.T) {
-			usuallyKept(t, 2, func(t *testing.T, seed int64) (*record.Report, int) {
+			usuallyKept(t, 2, untoldNodes(true), func(t *testing.T, seed int64) (*record.Report, int) {
 				report, _ := overLines(t, twoLANs(seed, c.kbit, c.perSecond, loadS))
 				return report, int(2 * c.kbit * 125 * loadS / messageBytes * 0.45)
 			})
@@ -80,7 +94,7 @@ func TestNothingIsRefusedWhileANarrowLineHasRoom(t *testing.T) {
 }
 
 func TestStatusIsInTimeAfterAFullNarrowLineHasBroken(t *testing.T) {
-	usuallyKept(t, 1, func(t *testing.T, seed int64) (*record.Report, int) {
+	usuallyKept(t, 1, untoldNodes(true), func(t *testing.T, seed int64) (*record.Report, int) {
 		report, _ := overLines(t, brokenFullLine(seed))
 		return report, 300
 	})
@@ -128,7 +142,7 @@ func TestTwoGroupsThatOneSlowPhoneJoinsKeepEveryPromise(t *testing.T) {
 	for _, heard := range []int{1, 10} {
 		for _, perSecond := range []float64{2, 20, 100} {
 			t.Run(fmt.Sprintf("%d heard, %v a second", heard, perSecond), func(t *testing.T) {
-				usuallyKept(t, 2, func(t *testing.T, seed int64) (*record.Report, int) {
+				usuallyKept(t, 2, sim.Floodlight, func(t *testing.T, seed int64) (*record.Report, int) {
 					s := twoGroups(seed, heard, perSecond)
 					report, _ := finally(t, s, s.DurationS)
 					return report, min(len(s.Sends), 450)

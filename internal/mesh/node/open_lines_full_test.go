@@ -5,6 +5,7 @@ package node_test
 import (
 	"testing"
 
+	"floodlight.example/floodlight/internal/lab/sim"
 	"floodlight.example/floodlight/internal/support/draws"
 	"floodlight.example/floodlight/internal/support/knownbug"
 )
@@ -23,7 +24,7 @@ func TestKnownBugSlowPhoneThatJoinsTwoGroupsOverratesItsRadio(t *testing.T) {
 	knownbug.Shows(t, draws.FirstMiss(t, 600, func(t *testing.T, draw int64) error {
 		s := twoGroups(draw+1, 10, 20)
 		report, _ := finally(t, s, s.DurationS)
-		return lateAtWorst(t, report)
+		return lateAtWorst(t, report, sim.Floodlight)
 	}))
 }
 
@@ -31,6 +32,6 @@ func TestKnownBugStatusIsRarelyLateOnAFullNarrowLine(t *testing.T) {
 	t.Parallel()
 	knownbug.Shows(t, draws.FirstMiss(t, 300, func(t *testing.T, draw int64) error {
 		report, _ := overLines(t, twoLANs(draw+1, 10, 20, 60))
-		return lateAtWorst(t, report)
+		return lateAtWorst(t, report, untoldNodes(true))
 	}))
 }
