@@ -14,6 +14,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/node"
 	"floodlight.example/floodlight/internal/mesh/reason"
+	"floodlight.example/floodlight/internal/mesh/wire"
 	"floodlight.example/floodlight/internal/support/draws"
 	"floodlight.example/floodlight/radio"
 )
@@ -135,6 +136,27 @@ func TestNarrowLineThatComesUpToABacklogIsLoadedGently(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestFrozenNeighbourOnAQuietLANIsClosedAsSoonAsOnAnyRadio(t *testing.T) {
+	t.Parallel()
+	closedAfter := func(routed bool) time.Duration {
+		r := newRig(t, wifi)
+		r.routed = routed
+		r.start(wifi)
+		r.link(wire.Child | wire.CaughtUp)
+		r.run(40 * time.Second) // so that no train tries the next link
+		p := r.link(wire.Child | wire.CaughtUp)
+		frozenAt := r.now + time.Minute
+		for ; !p.closed && r.now < frozenAt+time.Minute; r.run(100 * time.Millisecond) {
+			p.silent = r.now >= frozenAt
+			must(t, r.send(message.SOS))
+		}
+		return r.now - frozenAt
+	}
+	if usual, routed := closedAfter(false), closedAfter(true); routed <= 0 || routed > usual+time.Second {
+		t.Errorf("it is closed after %v, and after %v on a radio with no routers", routed, usual)
+	}
 }
 
 func TestFastLineThatComesLateTakesOverFromANarrowOne(t *testing.T) {

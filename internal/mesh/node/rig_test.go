@@ -90,6 +90,7 @@ func (trusting) Verify(*message.Message) bool { return true }
 // rig is one real node, whose neighbours are puppets.
 type rig struct {
 	gathers bool
+	routed  bool
 	t       *testing.T
 	node    *node.Node
 	port    radio.Port     // in the place of the rig itself, from the next start
@@ -145,7 +146,7 @@ func (r *rig) start(bitsPerSecond int) {
 	r.node, err = node.New(r.now, node.Config{
 		Gathers: r.gathers,
 		Signer:  signer, Port: cmp.Or[radio.Port](r.port, r), Store: &r.disk, Host: r, Ranker: r.ranker,
-		Limits:  radio.Limits{Addr: 100, MaxLinks: 7, FrameBytes: 4096, BeaconBytes: 32, BitsPerSecond: bitsPerSecond, Others: otherMedia},
+		Limits:  radio.Limits{Addr: 100, MaxLinks: 7, FrameBytes: 4096, BeaconBytes: 32, BitsPerSecond: bitsPerSecond, Others: otherMedia, Routed: r.routed},
 		Checker: trusting{}, Expect: r.expect, Entropy: rand.NewChaCha8([32]byte{byte(len(r.puppets)), byte(mark.Shift >> 32)}),
 	})
 	must(r.t, err)
