@@ -77,6 +77,8 @@ With cores to spare they raise the rate of a catch-up [by half](long-history.md#
 
 **A newcomer of 200 MB** beside 9.8 million messages (`bench/behind -seed 73 full`) ended with all 6,932 open calls with a life in danger, and no ended call without its end. It had 65,536 of the 70,000 open calls, which is the longest list. It peaked at 97 MB.
 
+At `2e306894`, on seed 83 and a machine with cores to spare, it again had every life, but 57,544 open calls, and **13,141 ended calls without their ends.** The lives came after 43 s, for 128 before. The benchmark stopped at 72 s, after 20 s with no message, so the ends may have been still to come. That is one run, and is not traced. It was before `a12cddcf`, by which a full node fetches the SOS that it has missed, and has not been repeated since. `small` left no call without its end, before that or after.
+
 **The village** (`bench/days -village -seed 71`) first had phones of 8 MB, and could never have ended. Six phones make all of its traffic, and in the 65th hour one's own messages took five eighths of its limit, so its status was refused.
 Only the disks were changed. Each run shared its cores, so its CPU is right to about a fifth.
 
