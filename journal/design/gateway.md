@@ -4,9 +4,9 @@ With one resident in ten running the app, the valley is hundreds of islands, and
 
 The yardstick is *the sparse county*: 3,500 phones along 30 km, 20 gateways with a range of 9 km and 5 to 35% loss, about 70 timed SOS in 22 minutes, of which a third come in one minute, and two gateways that crash. County spread had to be at most 110 s at p50 and 340 s at p99, which is the worst call. The target was 60 and 240.
 
-**The bounds on spread hold, with little to spare.** At `2ccdd09f`, in the whole simulation, seeds 1 to 3 have medians of 88 s and 274 s, and three unseen seeds 108 s and 277 s. No call was missed. At `bc6fbe6e` they were 84 and 325, and 84 and 288 on three others. Much of that is luck: on many runs of gateways alone, p99 fell by 5%, to 287 s. By those, I expect about one set of three seeds in eight to pass 340 s. The target is out of this design's reach.
+**Seeds 1 to 3 are within the bounds. Three unseen seeds miss the one on p50.** At `c0ee91f4`, in the whole simulation, the medians are 80 s and 285 s on the first, and 117 s and 293 s on 7311 to 7313. No call was missed, and nothing refused. Two of those three maps are hard: gateways alone average 141 and 121 s there, and took 165 and 132 before the last attempt. By one run on each of 160 maps, 11% of all sets of three seeds pass 110 s, and 6% pass 340 s, against 31% and 15% before. Earlier commits had 88 and 274 s on seeds 1 to 3, and 108 and 277 s on three others. The target is out of this design's reach.
 
-**Idle load passed 2% on three of those six seeds,** at 2.6 to 5.8%. On seed 1 that was traced: boats bring calls to a gateway in each of the last three periods. The other two were not traced. With no boats, 1 run of 320 passed 2%, and the mean is 0.7%.
+**Idle load** has a median of 0.9% on both sets. It passes 2% on seed 1, where [it must](#idle-load).
 
 ## The roofline
 
@@ -145,6 +145,60 @@ All numbers were then fitted again, on about 35,000 trials, for the tail more th
 
 With packets of 100 bytes, twelve single changes left p99 over 1,100 s. That flood needs about all of the channel for the whole run. Age now counts for less there, since everything is old.
 
+## A fourth attempt
+
+The ground was 160 maps of the sparse county, now with the calls that boats bring late. The fit saw 120, and these figures are of the other 40: geometric means over 320 runs, good to about 4 s at p99.
+
+| | p50 s | p99 s | Runs past 340 s |
+| --- | --- | --- | --- |
+| Before | 103 | 306 | 29% |
+| After | 89 | 279 | 14% |
+
+About 150,000 trials moved every number at once, up in one and down in its twin, in small steps that were then averaged. Some 45 new weights were fitted beside the old, and those that stayed near 1 were deleted.
+
+| Taken out alone, against 88 and 282 | p50 s | p99 s | |
+| --- | --- | --- | --- |
+| A long wait before taking a turn back | 92 | 297 | The largest part. A second chain of turns does more harm than a broken one. |
+| A denial raises the lack of neighbours that hear the same hidden senders | 88 | 287 | |
+| Holds and thresholds that grow with the share of packets lost | 89 | 277 | Kept for a star: 425 against 458 |
+| More for neighbours at the edge and for the last sender, less for a repeat, and waits by who is ahead | 92 | 280 | Kept |
+| Four weights for the heir: behind, well heard, has more, has just sent | 90 | 277 | Deleted |
+
+The rest of the gain is in the old numbers. I took a weight that the fit had tripled to be one that mattered. It was wrong four times in four: the cost is flat along most of them, and they wander.
+
+**The fit made a star of ten miss five times as many calls,** though stars were among its ground. Its hub waited long for others to mend a broken chain, and there are none. Its leaves each counted eight beyond the hub as depending on them, and all hurried. The wait now goes by the neighbours that sender and heir share, at most three beyond count, and a gateway with far more hidden rivals than neighbours is slower. A star is now about as it was.
+
+| Other ground, with the sparse county's traffic | p50 and p99 before, s | After | Missed before | After |
+| --- | --- | --- | --- | --- |
+| Packets of 100 bytes, 20 runs | 459, 1,781 | 352, 843 | 594 | 206 |
+| Packets of 128 bytes, 40 runs | 281, 677 | 237, 510 | 161 | 24 |
+| A duty of 5%, 40 runs | 254, 1,025 | 193, 630 | 271 | 143 |
+
+- **Small packets.** A piece that had waited 504 s became history, which is neither mixed nor in digests, so a long queue fed itself. News now lasts 1,016 s, which alone took p99 from 1,293 to 928 s. To know that a relay needs all of a message's fragments took it from 1,851 to 1,514. Three packets take 1.85 times as long as one, so steady traffic alone fills four fifths of what this design gets from the channel. The oracle has a p99 of 119 s there, so the limit is still collisions.
+- **A low duty.** Each gateway counts what its neighbours send, and neither asks nor names one that is spent. Thresholds and waits that grow as the duty is spent gain 667 s against 710. To leave a piece to a neighbour with more left gained nothing. A town's gateway can have 19 calls in ten minutes, and room for 17. On seed 1 even the oracle takes 427 s at 5%, and misses 53 calls at 1%.
+- **A talker.** A caller who was hidden from one had her call spoilt ten times, while her short packets got through, so nobody polled her. Only a piece now counts as having been heard, and a relay of what can wait polls too. The slowest other call went from 85 to 63 s.
+- **A slow channel** was still being greeted after two minutes. Greetings now end within one, and idle load at 300 bit/s passed 2% in none of 32 runs, against 23.
+
+Tracing found [a stale digest](../bugs/gateway-stale-digest.md), and random ground [asking that used up the duty](../bugs/gateway-asking-spent-duty.md).
+
+## Differences that last, and history's horizon
+
+A difference that cannot be mended arises when a node has given up a body, when hosts rank differently, or when an origin signs one message twice. I believed that it cost a packet every eight minutes. Among four gateways it cost 12,000 a day for a body, and 30,000 for a refusal, since each digest of the refuser had the piece sent again.
+
+The difference of two counts and two checksums stays the same while both sides gain the same pieces, so it names the trouble. Once all history has been searched for it four times, it is looked into ever less often, down to about daily. Any other difference is heeded at once. The third day then cost about 40 packets. To count a look by time alone put aside a difference that a low duty was still mending, in 1 run of 120. To count a refused message as held was not chosen: its other neighbours would then ask for it in vain.
+
+A gateway remembers the 65,536 pieces that are dated latest, which is a week of a full channel. That needs no clock, and gateways that have been shown the same keep the same, in any order. A horizon by date would need their clocks to agree. News is kept for its 17 minutes whatever its date, so 65,536 messages dated in the future can spoil catch-up, and no new call.
+
+## Idle load
+
+It is the load in the quietest of the last three periods of 120 s, where 2% is 2.4 s. A relay hears a call and sends it, which is 2.9 s for one of 171 bytes. So any protocol passes 2% in a period in which a call crosses, unless it holds the call back.
+
+- **Seed 1** has such a call in each period. The periods begin at 1,740, 1,860 and 1,980 s. Boats bring a call of 171 bytes to a gateway at 1,765 s, two of 179 and 203 at 1,969 and 1,975 s, and one of 165 at 2,044 s. None of those gateways is heard by all, so each call needs a relay, and no period can be under 2.3%. We take 7.4%: the first call cost six packets of data, of which one brought nothing, and five digests.
+- **Seed 2** has none. An earlier run of it had nine surveys by a gateway that lacked nothing. In gateways alone, the same came of the stale digest.
+- On 166 maps, 4 have a late call in each period. In all, 7% of runs pass 2%, against 9% before. In the rest a call's repairs or digests run on into the one free period.
+
+A late call costs about seven packets of data, where the oracle needs five, and up to seven digests in the next 100 s. Those digests are no waste: with fewer, the slowest of a steady stream of calls took 78 s against 66, and on a lossy chain 234 against 197.
+
 ## What stands in the way of the target
 
 Two cheats, on an earlier version that gave 116 and 422:
@@ -161,16 +215,15 @@ On the later version, with nothing refitted, sensing two hops away gives 272 s a
 
 ## Open
 
-- **Misses.** About one run in a hundred on the valley has a call that takes over 600 s, one in twenty on a chain or a plain, and more on a star, whose leaves are all hidden from each other.
-- **Small packets and a low duty cannot carry the burst.** With 100 bytes a call is three packets, each with its preamble and wait, and relays wait for all three. The queue then takes over half an hour. Packing the ends of messages together, and relaying fragments before they are checked, are untried. At a duty of 1% a gateway has three packets in ten minutes, and nobody knows whose are spent.
-- **Idle load** passes 2% at the start on a slow channel, where three greetings each take over a minute, and now and then in a crowd of 20.
-- **A difference that cannot be mended** is asked for about every eight minutes, for good. That happens when a node has given up a body, when hosts rank differently, or when an origin signs one message twice.
-- **Memory** grows with all that was ever carried. History needs a horizon that gateways agree on.
+- **Misses.** About one run in 300 on the valley has a call that takes over 600 s, one in twenty on a chain or a plain, and one in ten on a star, whose leaves are all hidden from each other.
+- **A frontier on an idle channel.** If a call stops between two sides and the digests that follow are lost too, only a sign of life from a gateway at the frontier shows it. Each gives one about every 20 minutes. With moving gateways that made one miss in about 800 calm runs. Favouring those who join two sides is untried.
+- **Small packets and a low duty cannot carry the burst.** Packing the ends of messages together, and relaying fragments before they are checked, are untried.
+- **An old gap in a long history** is found slowly, since a survey covers about 280 pieces. Until one sweep has ended, even a difference that cannot be mended is asked for every few minutes.
 
 ## Next
 
 1. Fewer bytes. A signature can lose its last 4 to a search at each receiver, at about 2% for all four. Labels and digests have about 5 more.
-2. Better heirs, which are worth up to 8%. What a neighbour could send depends on those beyond it, of whom little is heard.
-3. A policy for the wait that is learned from each decision, and not from whole runs. Sensing two hops away bounds its gain at about 20%.
+2. Beliefs that are learned from what neighbours really had. The worst calls stop where a holder counts one neighbour as lacking, and a whole side does. Knowing that bounds the gain at 24%.
+3. A policy for the wait that is learned from each decision, and not from whole runs. Sensing two hops away bounds its gain at about 20%. Fitting whole runs has stopped gaining.
 
 [A real node's side](gateway-host.md) has its own entry.
