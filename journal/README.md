@@ -37,6 +37,7 @@ These commits are in main's history, but none of their changes is in its files. 
 - [Where the time goes](design/where-the-time-goes.md). As of `d15e774e`.
 - [40,000 real processes, with throttled nodes](design/full-size-throttled.md). As of `ab5a61ca`.
 - [40,000 real processes, with gathering and one admission](design/full-size-gathering.md). As of `d0f0ca9b`.
+- [40,000 real processes, with rounds](design/slow-relays-at-full-size.md). As of `de33cfd5`.
 - [A path for each link, and one admission](design/path-and-room.md). Holds.
 - [The first choices](design/first-version.md). Holds, but for the store and admission.
 - [What the fixes after `8177236a` cost](design/cost-of-correctness.md). As of `ffaca6a9`.

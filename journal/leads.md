@@ -30,3 +30,5 @@ These were reported, and have not been looked at again. One that is confirmed be
 - World 1011 is late on its own draw since `5ce451bd`, but on none of 60 others, where `8177236a` is late on 4.
 - Seed 31001499 of the store's model had an SOS refused on a full disk that hung. The model's send does not wait as a node's does, which may be the cause.
 - A catch-up on loopback, on a machine at a load of 140, fell from 15,000 messages a second to 350 for 14 s with its CPU idle. A throttled node's bound on pulls, or a starved one's credit for backlog, is the suspect. Not traced.
+- [Among 40,000 real processes](design/slow-relays-at-full-size.md#why-the-last-were-last), a phone with one neighbour in range had nothing for 12 s. The repair of that link was not traced.
+- [A node in rounds](design/slow-relays.md#wrong-guesses) leaves the air to its neighbours to judge, so a large town whose phones are all short of CPU may not find its air full. Not run.

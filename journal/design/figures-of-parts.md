@@ -105,17 +105,17 @@ These and the tables below were in the manual of `01c544bf`. The first is of `13
 | `--phones 360 --length 7`, 90 hops long | `138770b6` | 22.5 | 1.51, 1.54 and 1.55 s | simulator: 1.45 s |
 | the same, while the host took back up to 17% | `1c09fd5e` | 22.5 | 1.59, 1.79 and 2.12 s | simulator: 1.50 s |
 
-## Five runs of 40,000 real processes
+## Seven runs of 40,000 real processes
 
-**40,000 real processes broke reach in the latest three of five runs.** The scenario is `tidewater`, on 256 VMs of 8 cores. They differed in speed by a factor of two, and their network used the same cores. At the peak of the first two runs, two machines lost power and their unsynced writes, three were cut off for 19 s, and one stood still for 8 s. In the others, one lost power for 8 or 9 s.
+**40,000 real processes broke reach in three of seven runs, and kept every promise in the latest two.** The scenario is `tidewater`, on 256 VMs of 8 cores. They differed in speed by a factor of two, and their network used the same cores. At the peak of the first two runs, two machines lost power and their unsynced writes, three were cut off for 19 s, and one stood still for 8 s. In the others, one lost power for 8 or 9 s.
 
-| | `e20764b`, seed 9101 | `c059b7e`, seed 9101 | `d15e774e`, seed 20271 | `ab5a61ca`, seed 20272 | `d0f0ca9b`, seed 20273 |
-| --- | --- | --- | --- | --- | --- |
-| promises | all kept | all kept | **reach broken** | **reach and never lost broken** | **reach broken** |
-| spread p50; p99 | 9.9; 20.0 s | 4.7; 12.3 s | p99 never: 89 of 6,963 messages had not got round | 13.1 s; never: 399 of 5,540 | 11.9; 41.9 s |
-| SOS spread p99 | 14.8 s | 10.1 s | 24.1 s | 18.9 s | 15.6 s |
-| heal p99 | 46 s | 48 s | 61 s | 42 s | 54 s |
-| status refused | none | none | none | 17% | 13% |
-| machines that did not keep up | 7 | 8 | not recorded | 70 | 55 |
+| | `e20764b`, seed 9101 | `c059b7e`, seed 9101 | `d15e774e`, seed 20271 | `ab5a61ca`, seed 20272 | `d0f0ca9b`, seed 20273 | `0ad68800`, seed 20274 | `de33cfd5`, seed 20275 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| promises | all kept | all kept | **reach broken** | **reach and never lost broken** | **reach broken** | all kept | all kept |
+| spread p50; p99 | 9.9; 20.0 s | 4.7; 12.3 s | p99 never: 89 of 6,963 messages had not got round | 13.1 s; never: 399 of 5,540 | 11.9; 41.9 s | 7.8; 12.6 s | 5.3; 10.5 s |
+| SOS spread p99 | 14.8 s | 10.1 s | 24.1 s | 18.9 s | 15.6 s | 12.5 s | 9.9 s |
+| heal p99 | 46 s | 48 s | 61 s | 42 s | 54 s | 40 s | 33 s |
+| status refused | none | none | none | 17% | 13% | 2.5% | none |
+| machines that did not keep up | 7 | 8 | not recorded | 70 | 55 | 17 | 11 |
 
-In each run, one to three overloaded machines made most of the tail. In the last, one whose host took back half of it was the only way to a fifth of the phones. The journal has where the time went in [the fifth](full-size-gathering.md), [the fourth](full-size-throttled.md), [the third](where-the-time-goes.md), and [the first two](large-run.md). The second had a rule of admission that has since been taken out.
+In each of the first five, one to three overloaded machines made most of the tail. In the fifth, one whose host took back half of it was the only way to a fifth of the phones. The last two had kinder hosts. The journal has where the time went in [those two](slow-relays-at-full-size.md), [the fifth](full-size-gathering.md), [the fourth](full-size-throttled.md), [the third](where-the-time-goes.md), and [the first two](large-run.md). The second had a rule of admission that has since been taken out.

@@ -13,7 +13,7 @@ so that half of the origins are strangers to a node's cache of keys, as at full 
 
 ## The answer
 
-A machine that is 2.7 times as slow now keeps every promise with nothing refused. **One that is four times as slow still breaks Reach, and healing misses 40 s on both.**
+A machine that is 2.7 times as slow now keeps every promise, and has next to nothing refused. [At full size](slow-relays-at-full-size.md) every promise held. **One that is four times as slow still breaks Reach, and healing misses 40 s on both.**
 
 Before, that machine's time went a quarter on signatures, an eighth on searches, 9% on syncs, 5 to 8% on the kernel's first touch of pages and 5% on Go's monitor. The rest was in many small parts, each paid at every wake-up.
 Few of its nodes could gather, since nearly each was on a long path in one of the five lanes. The fair share of a full machine is least for those that need most, which are the trunk's. So the cure is to have all the others use less.
@@ -77,3 +77,43 @@ Times are seconds at p99, to the last phone. The commit of the trial, with a swi
 
 At full size every promise held. But some phone was always 4 s behind its neighbours, and after a machine had lost power, status was refused for the sake of air that nobody shared.
 Do both show on the same fleets, if the middle machine is killed at the peak, and what cures them?
+
+## The tail, and the false air
+
+| slow machine; its cores | build | its µs a hand-over | SOS | any | healing | refused | promises |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| none, and one killed | as at full size, with what a relay lacks counted as late | | 4.1 | 4.9 | 40 | 0 | kept |
+| the same | half rounds, short ones in a repair, and trips without the rounds | | 3.5 | 4.4 | 34 | 0 | kept |
+| 4; 3 | that | 87 | 9.3 | 17.4 | 54 | 8 | kept |
+| 4; 2 | that | 106 | 22.9 | never | never | 646 | **broken** |
+| 4; 4 | whole rounds for 6 s at a time, not 30 | 80 | 6.7 | 8.6 | 42 | 1 | kept |
+| 4; 4 | and 2.25 times the credit for backlog | 82 | 4.9 | 6.9 | 48 | 0 | kept |
+| none | the same, twice. In the second a host took back 26% | | 4.3, 5.4 | 4.6, 8.3 | 33, 40 | 0 | kept |
+| none | **and a second read after a full one** | | **2.7** | **2.9** | 33 | 0 | kept |
+| 4; 3 | **the same** | 84 | 7.9 | **15.7** | **54** | **2** | kept |
+
+These are other hosts than the first table's, and the slow machine's hand-overs were a sixth dearer on them. **So at 2.7 times as slow, a few refusals and a p99 just over 15 s are within the draw.**
+
+- **A round brought more than a pipe holds.** A trace found one leaf on an idle machine that was 3 s behind all its neighbours for 15 s. It got 64 KB in each round, and two copies of the traffic were more.
+  Plain gathering has a bound on the bytes of a read, which I had left out. A full read is now followed by another, and the drill's pipes hold 256 KB, about as a socket does. The two were not timed apart.
+- **Waits of several round trips counted the rounds in each.** A trip was 0.6 to 1.2 s, so a phone waited up to 5 s to pull an SOS, and 2 s more to find its parent dead.
+- **More credit for backlog gained nothing here,** where the slow machine is full. It was kept for the valley's many machines that are only busy. Healing there went from 40 to 33 s, with all the other changes and other hosts.
+- **The false air did not show again** in two runs with a killed machine, so its cause is reasoned, and not traced. One or two nodes in a hundred take some other wait for the air's. Under a new root, the count of phones comes in a heartbeat later than the count of those,
+  so for a moment they pass for a sixteenth of all. Such word now counts for nothing while the count has just halved. The next run at full size refused nothing.
+- **On 2 cores the reports come, but too late.** The first is 11 s after the boats, and by then the machine has half a minute of work. It does not catch up even when the traffic has ended, at about 100 µs a message. Refusing cannot take back what is saved.
+
+## A starved leaf
+
+[The drill of 40](slow-phones.md) ran four at a time on a quiet machine of 32 cores, with one disk, three times in turn. Its aims are SOS in 3 s, and at 0.012 status in 5 s.
+A leaf that pulls for want of CPU no longer gathers, and once it lacks a thousand it pulls for 300 ms at a time, not 700. The later commit also has the cheaper searches and signatures.
+
+| seconds at p99, at the starved phones | `01c544bf`, before | after |
+| --- | --- | --- |
+| share 0.012: SOS | **4.0**, 1.9; **3.1, 3.1**; 1.3, 1.4 | 1.5, 1.6; 1.2, 1.2; 1.4, 1.5 |
+| status | **86, 10; 80, 85**; 2.1, 2.4 | 2.7, 3.7; 1.8, 1.8; 3.4, 3.5 |
+| share 0.006: SOS | **27, 36; 79, 24**; 2.8, **3.5** | **3.2**, 2.6; 2.0, 2.5; **3.6, 3.6** |
+
+**So 0.012 passed six times of six, and 0.006 three times.** The host's speed moved much between rounds, and in the third the older commit was no worse. Nothing was refused, and the others' p99 was 0.5 s or less.
+With its disks in memory, one pair at 0.006 gave 2.5 s without the two changes and 1.7 s with them. The runs that were to tell them apart were spoilt by other load.
+
+The chain of five saved 14,900 a second of the 20,000 offered in one run, and **7,100 in another, where 9,500 are asked.** In that round the machine waited over four times as long for its host. Neither run refused any, or was late.

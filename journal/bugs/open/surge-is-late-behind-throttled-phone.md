@@ -6,4 +6,4 @@
 
 **Tests.** `TestKnownBugSurgeIsLateBehindAThrottledPhoneThatSOSNearlyFill`.
 
-**Notes.** [A throttled phone](../../design/slow-phones.md) that is the only way, and that SOS alone nearly fill, makes a surge's first status late for all beyond it. At 0.6% of a core, SOS take 3 to 5 s at p99, and took 25 s in one run of six. It learns its rate only from a queue, and by then seconds of the surge are saved. The SOS have no test, since the simulator has no seals or collections.
+**Notes.** [A throttled phone](../../design/slow-phones.md) that is the only way, and that SOS alone nearly fill, makes a surge's first status late for all beyond it. At 0.6% of a core, SOS take [2 to 3.6 s](../../design/slow-relays.md#a-starved-leaf) at p99. It learns its rate only from a queue, and by then seconds of the surge are saved. The SOS have no test, since the simulator has no seals or collections.

@@ -2,8 +2,8 @@
 
 **Status.** Open: late
 
-**For users.** Where a whole neighbourhood of phones is short of CPU, status is late there and beyond it, and refused everywhere. SOS are late there too. That broke reach on 40,000 real processes.
+**For users.** Where a whole neighbourhood of phones has too little CPU for the traffic, status is late there and beyond it, and is refused everywhere too late to help. SOS are late there too.
 
 **Tests.** `TestKnownBugNeighbourhoodOfThrottledRelaysMakesStatusLateAndRefused`.
 
-**Notes.** [A neighbourhood of throttled relays](../../design/full-size-gathering.md) makes status late there and beyond it, and has some refused everywhere. Two such machines of 256 broke Reach, and 13% of status was refused. With under a third of the CPU that it would use, SOS are 20 s late too. The simulator needs phones that SOS nearly fill, so it may not show the same cause. [Such relays](../../design/busy-machines.md) cannot check 200 a second, and an SOS cannot pass status in the inbox.
+**Notes.** With [rounds](../../design/slow-relays.md), 155 nodes across a valley keep up on three cores. On two they break Reach, SOS take 15 to 45 s, and a few take over 5 s to save. They report their room about 11 s after a surge, when they have half a minute of work already. A mesh of under 1,500 phones has no rounds. The simulator needs phones that SOS nearly fill, so it may not show the same cause. An SOS cannot pass status in the inbox.
