@@ -42,7 +42,7 @@ Few of its nodes could gather, since nearly each was on a long path in one of th
 | 3; 2 | ages | 91 | 35.3 | never | never | 623 | **broken** |
 | 4; 2 | rounds outlast a split | 78 | 14.6 | never | 64 | 190 | **broken** |
 
-Times are seconds at p99, to the last phone. The commit of the trial, with a switch for most parts, is not on the main line.
+Times are seconds at p99, to the last phone. Two runs are left out: one that was stopped at its start, and one in which a host took back half of the slow machine, which broke Reach. So are some repeats on 2 and 4 cores, with the same outcomes as their rows.
 
 | by itself | gain |
 | --- | --- |
@@ -100,7 +100,7 @@ These are other hosts than the first table's, and the slow machine's hand-overs 
 - **More credit for backlog gained nothing here,** where the slow machine is full. It was kept for the valley's many machines that are only busy. Healing there went from 40 to 33 s, with all the other changes and other hosts.
 - **The false air did not show again** in two runs with a killed machine, so its cause is reasoned, and not traced. One or two nodes in a hundred take some other wait for the air's. Under a new root, the count of phones comes in a heartbeat later than the count of those,
   so for a moment they pass for a sixteenth of all. Such word now counts for nothing while the count has just halved. The next run at full size refused nothing.
-- **On 2 cores the reports come, but too late.** The first is 11 s after the boats, and by then the machine has half a minute of work. It does not catch up even when the traffic has ended, at about 100 µs a message. Refusing cannot take back what is saved.
+- **On 2 cores the reports come, but too late.** The first is 11 s after the boats, and status that was saved before it still came over 30 s late. The machine does not catch up even when the traffic has ended, at about 100 µs a message. Refusing cannot take back what is saved.
 
 ## A starved leaf
 
