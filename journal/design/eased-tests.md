@@ -38,3 +38,36 @@ New tests in `internal/store` cover 20 bugs' files that named no test or a parti
 They found no fault. Of three for CAP, one showed that [an old bug is back](../bugs/cap-general-in-other-language.md).
 
 A second model read three later changes, and found each weaker. `TestHungReadOfTheIndexHoldsNoSOSUp` now misses a stall of 15 to 60 s. `TestStatusTellsOfADamagedTrustList` lets `status` be stale for a while. `TestOwnMessageThatComesBackOnAnErrandIsNoCopy` no longer verifies its message, and now does again. The first now allows 15 s again, and counts a second only once a sound node has saved an SOS too. For the second, `TestTheFirstStatusAfterAnEditTellsOfTheTrustListAsItIs` wants the very first answer right, in virtual time. It failed when `status` was made one look stale.
+
+## After `01c544bf`
+
+A model that wrote none of them read every change to a test, judge, scenario or simulated radio from `01c544bf` to `d965a2e6`, and five just before. The verdicts are model-labelled. No judge, scenario, baseline or seed was eased.
+
+**Made strict again.**
+
+| what | how it was eased | now |
+| --- | --- | --- |
+| Three [tests of lines](tests-of-luck.md#the-tests-of-lines) that allow late draws | A message that never came in the last 35 s broke only reach, and so passed for late. | A draw that still owes one runs for 120 s more, and it must come. None has a loss. |
+| `TestSlowPhoneSaysThatItIsBehind` | Its limits dated from before [its bug](../bugs/node-is-current-for-moment.md) was fixed. | A false "current" on 4 of 16, for 7. None may last over 3 s, where 2 could. |
+
+**Still weaker.**
+
+| what | what it allows |
+| --- | --- |
+| The six tests of lines | 2 to 4 misses of 9 or 14, where none of three draws could miss. A thin line's draw that refuses some status is held only to its SOS's p99. Slow phones that keep children, and a refusal before a fast line takes over, are not listed as bugs. |
+| `TestPiecesOfOverloadedHubsSaveLittleThatIsLate` | It replaces a known bug's test, and fails without its fix. But a draw may break reach 99 times and count as good, and 2 of 12 may miss the deadline of never-lost. All must arrive. |
+| `phone-town`'s known bug | It stops at the first refusal, after about three valleys. So nothing shows that the town can be late, and fewer of its draws are checked for losses. |
+| `draws.FirstMiss`, and the spam on a slow radio, under `-short` | The race detector and the 32-bit build see one draw, and none of that spam. The whole search still runs once. |
+| The village of `bench/days` | Its phones have had 10 MB, for 8, since [their own messages filled them](matters.md#long-runs). Its only change since is stricter: a newcomer may show no ended call. |
+
+**Sound.**
+
+- `overload` 3 left the sweep for a rate, 4 of 20. That fails a mesh which misses on a fifth 37% of the time, for 20%. At its measured 6 of 96, about one deal in 150 fails it.
+- The county's model only gained faults. The test of turns in `signal_test.go` is stricter. The Wi-Fi's and the cut's tests assert what they did.
+- The map's test fails without its fix, and shows that a later touch does choose. An alert still moves the map: only the touch is now ignored.
+- The drill's pipe to a node holds 256 KB, for 64. Frames reach it when they did, and up to 16 MB already waited behind it. It spares a node some reads, as a socket would, so it is part of any gain in a drill's figures.
+
+**Do the new tests fail without their fixes?** Each up to `8fc45c8d` was run on its commit's parent. Those of fixes failed, where they built. Four passed, which guard what already held or test the lab itself. Those of seven commits wholly or partly need new names, and did not build. One run ran out of time. Later ones were only read.
+
+**A fault that reading found.** A LAN link under light traffic stayed *untried* for ever, so a frozen neighbour was closed after 22.6 s, for 3.7. It was fixed in `f42c2f70`, and has `TestFrozenNeighbourOnAQuietLANIsClosedAsSoonAsOnAnyRadio`. In a link's first 20 s it still takes that long.
+A catch-up of 500 messages in the rig took 30 ms on such a link, for 20. Few simulated tests set `Limits.Routed`, and no drill does. The other tests of lines passed once with it set, before that fix.

@@ -14,6 +14,15 @@ Three test stored data, and have adapted set-ups. Their checks are unchanged. Ea
 
 The other five link only like with like, and passed as they are: `backup/restore_on_tight_disk_costs_history`, `backup/backup_of_running_old_node_is_damaged`, `operator/symlinked_log_overwritten`, `operator/upgrade_on_full_disk` and `operator/second_upgrade_cuts_log`.
 
+## Two more, for other reasons
+
+Only their set-ups changed. A model that had not adapted them ran each once on `8fc45c8d`, where both passed, and once on a build with the bug.
+
+| script | change | its trigger |
+| --- | --- | --- |
+| `leads/retry_by_code_says_not_saved` | The town cancels the three calls before the flood, since a full node now keeps open calls. | It faults on `8177236a`: the retry gets 404. It still asserts that a call was given up. |
+| `disk/power_cut_after_resume` | `strace` is killed with the node, or it can wait for ever. That comes after the cut. | No release shows it: `7fbccfa` had the bug, but fails the set-up, and `8177236a` passes. On a build whose resume leaves out given-up ids, 90 of 1,000 came again. |
+
 ## A wrong guess, and a lead
 
 The first script was at first adapted without upgrading the boat, and failed. No neighbour then has the 40 calls of the emptied file. After 45 s history lacked them, and `damaged` and `given_up` were both 0.

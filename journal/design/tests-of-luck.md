@@ -94,7 +94,7 @@ A model that wrote none of these changes read every change to a test or a judge 
 | `TestSOSThatFillPhoneBluetoothAreOnTime` | 2 late draws of 40. It was 3, from too few draws. | No test of its own: the first late draw was 156, after some ten minutes of a core. |
 | `TestBusyForgetfulHubWithFewLinksJoinsABoatAndADesk` | 2 of 16, by up to half an hour. It was 3. | None. Draw 19 was late before `42615806`, and none of about 70 since, so it may be fixed. If a few hundred agree, allow none. |
 | `TestHopelesslySlowPhoneGetsSOSAndSaysThatItIsBehind` | 8 of 24 with refusals. As many could be late until [paths](paths.md) were measured; then none of 300 was, and now 1 may be | `TestKnownBugHopelesslySlowPhoneCanHaveOthersStatusRefused`, new |
-| `TestSlowPhoneSaysThatItIsBehind` | A false "current" on 7 of 16. One has it now. | [Since fixed](../bugs/node-is-current-for-moment.md) |
+| `TestSlowPhoneSaysThatItIsBehind` | A false "current" on 4 of 16, for at most 3 s. It was 7. | [Since fixed](../bugs/node-is-current-for-moment.md) |
 | `TestOverloadedWorldsOfTurnsSaveOnlyWhatArrivesInTime` | 20068 late on 16 of 24. Five are now. | `TestKnownBugSomeHardWorldsAreLateOnMostDraws` |
 | `TestFillingAnEmptyNode` | A duplicate in 2 fills, and half as many status again in the smallest | None, since no promise is broken. Under `-short` its sum was 16 to 107 under on 12 shifts, so a new deal may fail it once in 60. |
 
@@ -121,7 +121,7 @@ Each old test failed a mesh that misses on half of its draws 88% of the time, an
 
 | test | on every draw | as a rate | missed |
 | --- | --- | --- | --- |
-| `TestTwoGroupsThatOneSlowPhoneJoinsKeepEveryPromise`, `TestNarrowLineIsHalfFilledWithStatusThatArrivesInTime` | Nothing is worse than late | Of 14, at most 2 are late, and 4 late or short of what fits | 9 of 216; 1 of 108 |
+| `TestTwoGroupsThatOneSlowPhoneJoinsKeepEveryPromise`, `TestNarrowLineIsHalfFilledWithStatusThatArrivesInTime` | Nothing is worse than late, and all arrive | Of 14, at most 2 are late, and 4 late or short of what fits | 9 of 216; 1 of 108 |
 | `TestStatusIsInTimeAfterAFullNarrowLineHasBroken` | The same | At most 4 of 14 are either, and one is late | none of 192 were late |
 | `TestThinLineCarriesSOSAloneAndHoldsBackNoStatus`, by its rate | SOS are in time. All else, if nothing is refused | Some is refused: at most 4 of 14 | 3 of 63 |
 | `TestFastLineThatComesLateTakesOverFromANarrowOne` | All but refusals | Some is refused: at most 2 of 9 | 1 of 48 |
