@@ -4,7 +4,7 @@ With one resident in ten running the app, the valley is hundreds of islands, and
 
 The yardstick is *the sparse county*: 3,500 phones along 30 km, 20 gateways with a range of 9 km and 5 to 35% loss, about 70 timed SOS in 22 minutes, of which a third come in one minute, and two gateways that crash. County spread had to be at most 110 s at p50 and 340 s at p99, which is the worst call. The target was 60 and 240.
 
-**Seeds 1 to 3 are within the bounds. Three unseen seeds miss the one on p50.** At `c0ee91f4`, in the whole simulation, the medians are 80 s and 285 s on the first, and 117 s and 293 s on 7311 to 7313. No call was missed, and nothing refused. Two of those three maps are hard: gateways alone average 141 and 121 s there, and took 165 and 132 before the last attempt. By one run on each of 160 maps, 11% of all sets of three seeds pass 110 s, and 6% pass 340 s, against 31% and 15% before. Earlier commits had 88 and 274 s on seeds 1 to 3, and 108 and 277 s on three others. The target is out of this design's reach.
+**Seeds 1 to 3 are within the bounds. Three unseen seeds miss the one on p50.** At `0c54de2c`, in the whole simulation, the medians are 80 s and 285 s on the first, and 117 s and 293 s on 7311 to 7313. No call was missed, and nothing refused. Two of those three maps are hard: gateways alone average 141 and 121 s there, and took 165 and 132 before the last attempt. By one run on each of 160 maps, 11% of all sets of three seeds pass 110 s, and 6% pass 340 s, against 31% and 15% before. Earlier commits had 88 and 274 s on seeds 1 to 3, and 108 and 277 s on three others. The target is out of this design's reach.
 
 **Idle load** has a median of 0.9% on both sets. It passes 2% on seed 1, where [it must](#idle-load).
 
