@@ -40,6 +40,27 @@ The seeds and draws were not tuned on. Cells are the runs that broke a promise; 
 The overdraft's gain is within the noise there. On the draws that served for tuning it took `overload` 3 from 11 breaches in 32 to 5.
 Where links take turns, any loss of phones now shrinks a piece's room. By itself that took 9300013 from 16 of 16 to 13.
 
+## Where it stands
+
+These are `de33cfd5` against the release, on seeds from 801 that were not tuned on. Times are medians over the runs. The referee agreed on each run of the first two rows at `de33cfd5`.
+
+| | seeds | broke a promise | spread p99 | that of SOS | heal | status refused; in how many runs |
+| --- | --- | --- | --- | --- | --- | --- |
+| `phone-surge` | 20 | 0, for 1 | 29.8, for 31.0 | 8.3, for 8.8 | 11.7, for 13.1 | **60%, for 56** |
+| `phone-return` | 20 | **2, for 2** | **19.9, for 17.9** | 10.4, for 10.4 | 44.2, for 43.5 | 0.2%, for 0.1; **4, for 1** |
+| `phone-town` | 10 | none | 13.7, for 13.9 | 11.8, for 12.5 | 16.8, for 16.4 | 0.3%, for 0.6; **5, for 2** |
+| `phone-village` | 10 | none | 5.5, for 5.1 | 4.8, for 4.6 | 7.6, for 7.6 | none |
+| `phone-sos` | 10 | none | 8.7, for 10.6 | | **12.6, for 11.3** | |
+| `phone-night` | 10 | none | 3.0, for 3.1 | | | |
+| random worlds of all nine families with four links or more, from 2001 to 2100 | 539 | none | 12.4, for 16.9 | 2.1, for 2.0 | 2.6, for 2.6 | **59%, for 54; 248, for 224** |
+
+**`phone-return` is as it was.** The same seeds break, and in the four that were traced the late phones were in [pockets](return.md#pockets). Their boat's radio takes in and passes on about 50 messages a second together, and must do each for 1,200 or more after about 8 s of dials.
+No clock for backlog gives it more, and nothing new was tried. Its spread is status that waits to be saved while the boats catch up: from the save it takes 12.9 s, for 14.2.
+
+Over all 132 seeds that were run with these changes, 3 of `phone-surge` broke a promise, and 11 of 148 at the release.
+
+**`phone-surge` saves less,** by 4 points here and 7 on the seeds above. Half of the latter is the price of the earlier sign of delay.
+
 ## What failed
 
 On `phone-surge` 501 to 564, where the release had 6; 13.3; 51%, and before had 7; 17.8; 53%.

@@ -6,4 +6,4 @@
 
 **Tests.** `TestKnownBugTownOnPhoneBluetoothRefusesStatusOrIsLate`, which stops at the first refusal.
 
-**Notes.** [`phone-town`](../../design/thin-places.md#what-is-left) refuses a few status on about one seed in three. It rarely misses 20 s: on none of the preset's seeds 2 to 18, but one other draw took 37 s and broke reach, with a late build of one admission. Lend an origin a few status while the mesh is calm.
+**Notes.** [`phone-town`](../../design/slow-radios.md#where-it-stands) refused up to 1.5% of status on 5 seeds of 10, and its worst p99 was 32 s. Those that were traced came from phones that had been cut off or late for 20 s or more. Their lot was still shut, and no purse is within reach there. Lend an origin a few status while the mesh is calm.
