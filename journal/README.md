@@ -103,7 +103,7 @@ These commits are in main's history, but none of their changes is in its files. 
 ### Catching up
 
 - [What catch-up costs](design/catch-up.md). Holds.
-- [What matters comes first, and stays longest](design/matters.md). Holds, but the village of 72 hours fails.
+- [What matters comes first, and stays longest](design/matters.md). Holds. The village of 72 hours keeps every open call, but its third day costs more.
 - [One clock for every deadline](design/deadlines.md). Holds.
 - [Keeping old messages out of the way](design/backlog.md). Its pace was revised by [medium](design/medium.md).
 - [Old messages in the gaps](design/spacing.md). Its pace was revised by [medium](design/medium.md).

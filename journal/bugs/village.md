@@ -50,9 +50,10 @@ A wrong end would lose an SOS. So the hash has a secret seed and the whole key a
 | That date only rises | 38 |
 | A newcomer follows SOS from before its start too, up to its limit | 51 |
 | Up to twice its limit, which is all 60,000 | 0. From another run's folders, up to 280 for the first 40 s |
-| A pipe fetches no SOS from beyond a gap | From those folders, 22 after 3 s, and none from 6 s on |
+| A pipe fetches no SOS from beyond a gap | From those folders, 22 after 3 s, and none from 6 s on. From seed 71's, 232 for 21 s, until the next round |
+| A pipe waits until the search has listed all newer SOS | None at any third second, in 3 trials of 4. The other had 410 once |
 
-**Wrong guess.** The last step had once been tried alone, and dropped as useless. The other causes had hidden it.
+**Wrong guess.** The stop at a gap had once been tried alone, and dropped as useless. The other causes had hidden it.
 
 **Test.** `TestPipeLeavesNoGapAmongTheSOSOfANodeThatIsShortOfRoom`.
 
@@ -74,5 +75,5 @@ A wrong end would lose an SOS. So the hash has a secret seed and the whole key a
 - A node does not follow SOS from before one that an earlier run gave up. Boats that were restarted while away had about 20 ended calls each as open.
 - A node that has missed more than twice its limit can be left with a hole, where a search had listed an older range before a newer.
 - A phone that forgets a time before its messages have come cannot fetch them. In the small village, one boat had 19 of the other's ended calls as open.
-- A newcomer can show a call a few seconds before its end.
+- A newcomer can still show ended calls while it fetches. The whole run of seed 71 had 303 after 30 s, with every step above. That is not traced. A search between neighbours has neither rule of the pipe's, and is the first place to look.
 - Phones of 8 MB cannot hold this village: a phone's own messages pass five eighths of that, and its status is then refused by design.

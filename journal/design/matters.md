@@ -47,7 +47,7 @@ The node gives the index a place in history, and not a flag. A flag would fall b
 
 Before a file of calls goes, those of its messages that are listed are written as a piece, so the folder's version is the same. A piece with an ended call is made again without it.
 It needs a new name, which can only be a lower number, so a segment's first two messages get a piece of their own.
-Pieces of different segments cannot be merged. So one open call in each segment costs a block each, and 4,096 files is the most.
+Pieces of different segments cannot be merged. So one open call in each segment costs a block each. Those blocks may take half of the room, and 4,096 files is the most.
 
 Five things went wrong on the way. `bench/behind small` showed three, and a test of real nodes on a starved machine the others:
 
@@ -77,7 +77,9 @@ With cores to spare they raise the rate of a catch-up [by half](long-history.md#
 
 **A newcomer of 200 MB** beside 9.8 million messages (`bench/behind -seed 73 full`) ended with all 6,932 open calls with a life in danger, and no ended call without its end. It had 65,536 of the 70,000 open calls, which is the longest list. It peaked at 97 MB.
 
-At `2e306894`, on seed 83 and a machine with cores to spare, it again had every life, but 57,544 open calls, and **13,141 ended calls without their ends.** The lives came after 43 s, for 128 before. The benchmark stopped at 72 s, after 20 s with no message, so the ends may have been still to come. That is one run, and is not traced. It was before `a12cddcf`, by which a full node fetches the SOS that it has missed, and has not been repeated since. `small` left no call without its end, before that or after.
+At `2e306894`, on seed 83 and a machine with cores to spare, it again had every life, but 57,544 open calls, and **13,141 ended calls without their ends.** The lives came after 43 s, for 128 before. The benchmark stopped at 72 s, after 20 s with no message, so the ends may have been still to come. That was not traced.
+
+At `de33cfd5`, where a full node [remembers ends and follows SOS](../bugs/village.md), the same seed left no call without its end. It held every life, but only 43,867 open calls, and peaked at 108 MB. With their claims and updates those are about the 65,536 messages of a list. Why earlier runs held more than their lists is not traced.
 
 **The village** (`bench/days -village -seed 71`) first had phones of 8 MB, and could never have ended. Six phones make all of its traffic, and in the 65th hour one's own messages took five eighths of its limit, so its status was refused.
 Only the disks were changed. Each run shared its cores, so its CPU is right to about a fifth.
@@ -88,7 +90,21 @@ Only the disks were changed. Each run shared its cores, so its CPU is right to a
 | 16 MB | 807, 1,008, 1,084 | 13.2, 19.5, 25.4 | Not checked: a trial of the index that never landed had an endless loop |
 | 10 MB, the default | 865, 1,059, 1,753 | 11.7, 19.7, 21.7 | 412 of 436 open calls after an hour. It showed 94 of 23,438 ended ones as open |
 
-**So the village fails.** At 10 MB the third day costs 66% more than the second, and the newcomer lacks 24 open calls. The calls' dangers were not counted. [Smaller trials](../bugs/village.md) show how calls are lost and ended ones shown. The cost is not traced.
+That run had [five causes](../bugs/village.md). These are the runs since their fixes, all with phones of 10 MB, on a machine whose load went between 60 and 330.
+
+| Seed, and commit | µs, by day | The heap | Open calls after 30 s | Ended ones shown as open, after 30 s and an hour |
+| --- | --- | --- | --- | --- |
+| 71, before the fixes, again | 685, 896, 1,661 | 13.7, 22.5, 24.1 | 617 of 617 | 122, 122 |
+| 73, before either fix to pipes | 764, 949, 1,022 | 13.4, 23.2, 24.0 | 307 of 307 | 493, 0 |
+| 71, as `a12cddcf` | 710, 835, 1,091 | 13.7, 22.9, 24.7 | 421 of 421 | 282, 0 |
+| 81, `a12cddcf` | 676, 909, 1,105 | 12.8, 24.3, 26.3 | 294 of 294 | 0, 0 |
+| 82, `a12cddcf` | 706, 929, 1,217 | 11.9, 21.3, 22.2 | 293 of 293 | 0, 0 |
+| 83, `a12cddcf` | 664, 895, 1,153 | 11.6, 21.6, 22.9 | 288 of 288 | 0, 0 |
+| 71, `de33cfd5` | 861, 1,090, 1,311 | 12.0, 21.1, 22.3 | 421 of 421 | 303, 0 |
+| 84, `de33cfd5` | 843, 1,068, 1,227 | 12.7, 24.2, 25.3 | 295 of 295 | 0, 0 |
+
+**So the village passes in one run of seven.** No open call is lost, and no ended one stays open. But the third day costs 8 to 31% more than the second, where 15% is allowed, and seed 71's newcomer still shows ended calls while it fetches.
+Some of that cost is the machine's. In the third row, checking signatures took 26% longer on the third afternoon than on the second, and in another run no longer. It has not been run on a quiet machine.
 
 At 16 MB the third day's heap is 30% over the second's, which the run does not allow. It rose in one step, between hours 36 and 42, and samples each six hours then stayed between 23.3 and 24.5 MB.
 The step is the words of the files that are next to go (`readWords`), 0.8 MB for each phone, which are first read when SOS begin to be given up. A third of the CPU is the scrub, which goes by time and not by messages.

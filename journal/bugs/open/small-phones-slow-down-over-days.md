@@ -6,4 +6,4 @@
 
 **Tests.** None; `bench/days -village -seed 71`.
 
-**Notes.** In [a village of 72 hours](../../design/matters.md#long-runs) whose phones' own messages take half of their 10 MB, a message costs 66% more on the third day than on the second. Not traced. At 16 MB it was 8%.
+**Notes.** In [a village of 72 hours](../../design/matters.md#long-runs) whose phones' own messages take half of their 10 MB, a message costs 8 to 31% more on the third day than on the second, on a busy machine. That is the day on which they begin to forget keys. [What is left](../village.md#the-cost-of-a-message) is mostly the ledger being written again, and searches through pipes.
