@@ -201,7 +201,8 @@ These commits are in main's history, but none of their changes is in its files. 
 - [40,000 real processes, while machines fail](design/large-run.md). A record.
 - [The outside check](design/outside-check.md). Holds.
 - [The outside check of the new store, and of an upgrade](design/upgrade-check.md). Holds.
-- [The last outside check](design/last-check.md). A record.
+- [The outside check of an earlier release's last commit](design/last-check.md). A record.
+- [The outside check of lines, gateways, sealed calls and the help point](design/county-check.md). A record.
 - [Testers' scripts after the link's version 3](design/scripts-across-link-versions.md). A record.
 - [The tests that had been eased](design/eased-tests.md). A record.
 - [Quicker tests](design/quick-tests.md). Holds. [ci-lanes](design/ci-lanes.md) replaces its order of checks.

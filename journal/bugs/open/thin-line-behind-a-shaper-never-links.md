@@ -7,5 +7,5 @@
 **Tests.** `TestKnownBugThinLineBehindAShaperNeverLinks`.
 
 **Notes.** The connection is made at once, so the dial does not take the path for a thin one. TCP repeats the probe every second, which is more than the line carries.
-In both runs of the outside check such a line of 4 kbit/s did link, and once idle was measured at 7 to 10 and called slow. The test does not cover that.
+In all three runs of [the outside check](../../design/county-check.md) such a line of 4 kbit/s did link, and was later measured at up to 26 and called slow. The test does not cover that.
 To call any path thin that answers no probe would also slow the next link to a node that was only paused. See [the trials](../../design/paths.md#a-line-that-comes-up-to-a-backlog).
