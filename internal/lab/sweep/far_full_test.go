@@ -41,7 +41,7 @@ func TestStatusFromQuietAirDoesNotChokeAFarCrowd(t *testing.T) {
 	if t.Parallel(); testing.Short() {
 		t.Skip("each draw takes two million hand-overs")
 	}
-	draws.AtMost(t, 3, 12, checked(farCrowd(1), wantOnlyLate))
+	draws.AtMost(t, 2, 12, checked(farCrowd(1), wantOnlyLate))
 }
 
 func TestKnownBugStatusFromQuietAirIsLateInAFarCrowd(t *testing.T) {
