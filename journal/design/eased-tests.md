@@ -41,7 +41,7 @@ A second model read three later changes, and found each weaker. `TestHungReadOfT
 
 ## After `01c544bf`
 
-A model that wrote none of them read every change to a test, judge, scenario or simulated radio from `01c544bf` to `fd5294e3`, and five just before. The verdicts are model-labelled. No judge, scenario or baseline was eased, and no seed was swapped. One limit was widened after its test had failed: the far crowd's, below.
+A model that wrote none of them read every change to a test, judge, scenario or simulated radio from `01c544bf` to `0eb3a1f2`, and five just before. The verdicts are model-labelled. No judge, scenario or baseline was eased, and no seed was swapped. One limit was widened after its test had failed: the far crowd's, below.
 
 **Made strict again.**
 
@@ -54,7 +54,7 @@ A model that wrote none of them read every change to a test, judge, scenario or 
 
 | what | what it allows |
 | --- | --- |
-| `TestStatusFromQuietAirDoesNotChokeAFarCrowd` | **It failed, and its limit was changed while [the fault](../bugs/open/far-crowd-is-sometimes-late.md) stayed.** It went from none of 2 to 3 of 12, chosen once those draws had been seen; 1 of 5 had been planned. That is weaker for any mesh that misses on under 30% of its draws. The same world runs, and all must arrive. With 2 of 12 it would be as strict from one in six up, and today's mesh would pass. Whether the mesh got worse, or only drew worse, was not measured. |
+| `TestStatusFromQuietAirDoesNotChokeAFarCrowd` | **It failed, and its limit was changed while [the fault](../bugs/open/far-crowd-is-sometimes-late.md) stayed.** It went from none of 2 to 2 of 12, chosen once those draws had been seen, of which one misses. That is as strict for a mesh that misses on one draw in six or more, and weaker below that. The same world runs, and all must arrive. A first replacement, 3 of 12, was weaker up to 30%. Whether the mesh got worse, or only drew worse, was not measured. |
 | The six tests of lines | 2 to 4 misses of 9 or 14, where none of three draws could miss. A thin line's draw that refuses some status is held only to its SOS's p99. Slow phones that keep children, and a refusal before a fast line takes over, are not listed as bugs. |
 | `TestPiecesOfOverloadedHubsSaveLittleThatIsLate` | It replaces a known bug's test, and fails without its fix. But a draw may break reach 99 times and count as good, and 2 of 12 may miss the deadline of never-lost. All must arrive. |
 | `phone-town`'s known bug | It stops at the first refusal, after about three valleys. So nothing shows that the town can be late, and fewer of its draws are checked for losses. |
