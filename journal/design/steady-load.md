@@ -47,13 +47,13 @@ On seed 4, the farms saved 77 KB/s while a phone in the crowd got 38. Their gaug
 For 14 s the price stayed at 0.5 to 0.75, so the queue was at a few links, and not in the air. And the delay that they were told was under 1.3 s, since the first 2.4 s of the worst phone's are excused among 480.
 So about 10 s of traffic is queued before anything shrinks. A link of the backbone that has a queue could report its rate, as a line does. That was not built, since it must first be tried on the valley's trunk.
 
-104 runs of the reference scenario, on trial builds, kept every promise. But one draw of `TestStatusFromQuietAirDoesNotChokeAFarCrowd` broke reach 26,000 times, on a build that left jammed spare links open.
+74 runs of the reference scenario, on trial builds, kept every promise. But one draw of `TestStatusFromQuietAirDoesNotChokeAFarCrowd` broke reach 26,000 times, on a build that left jammed spare links open.
 
 **A wrong guess:** that status which had waited 26 s was lent credit all at once. To lend none on dear air changed no figure on ten seeds.
 
 ## Real nodes behind one queue
 
-These are `bench/shaped` for 60 s, three times each in turn, on a machine with 100 to 200 runnable threads. *Now* has both fixes.
+These are `bench/shaped` for 60 s, three times each in turn, on a machine with 100 to 200 runnable threads. *Now* has both fixes, and the longer wait.
 
 | | `d15e774e` | now |
 | --- | --- | --- |
