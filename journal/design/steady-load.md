@@ -81,6 +81,7 @@ In the whole valley only three phones were ever 6 s behind. The two that were pr
 So the figure swings by a factor of three with the draw, but **the breaches are new.** In the thinned world a slow relay was the only way to two branches, and three copies filled it.
 The fair rate held everybody's status for that, for 13 s at p99. Credit does not. Among thousands the first 12 s of the worst delay are excused, and the radios' guess is seven times this load and only halves with each 3 s more.
 A relay reports its own room only under 7% of the usual rate. It should do so whenever the tree stays on it and it is full. [That bug is open](../bugs/open/slower-relay-holds-no-status.md).
+In the town, the late phone was slow too, but had five to seven links. Three or four were eager, and up to half of what it took in was duplicates. Why was not traced.
 
 ## What could not be deleted
 

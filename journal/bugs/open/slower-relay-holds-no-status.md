@@ -6,4 +6,4 @@
 
 **Tests.** `TestKnownBugPhonesThatAreFarBehindHoldNoStatusAmongThousands`.
 
-**Notes.** [Two of four worlds with mixed radios](../../design/steady-load.md#the-mixed-valleys-tail) broke reach, and none did at `d15e774e`. One of the two was traced. It came with one admission.
+**Notes.** [Two of four worlds with mixed radios](../../design/steady-load.md#the-mixed-valleys-tail) broke reach, and none did at `d15e774e`. The cause is known for one of the two, and probably came with one admission.
