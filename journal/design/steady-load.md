@@ -83,6 +83,20 @@ The fair rate held everybody's status for that, for 13 s at p99. Credit does not
 A relay reports its own room only under 7% of the usual rate. It should do so whenever the tree stays on it and it is full. [That bug is open](../bugs/open/slower-relay-holds-no-status.md).
 In the town, the late phone was slow too, but had five to seven links. Three or four were eager, and up to half of what it took in was duplicates. Why was not traced.
 
+## Where it stands
+
+These are of `de33cfd5`, on new seeds from 801 and over all phones. The referee judged every run at its watched phones, and agreed. [The manual](../../docs/engineer/performance.md#on-shared-air) has the other worlds.
+
+| medians | must | aim | now | promises |
+| --- | --- | --- | --- | --- |
+| `town-air`: any message; SOS; refused | 7; 5; 3% | 3; 3; none | 5.0; 4.0; none | kept in 10 of 10 |
+| `tidewater-air`: the same | 20; 14; 5% | 14; 10; none | 17.1; 13.6; under 0.1% | kept in 3 of 3 |
+| `town-air-full`: SOS; status saved | 10; 15% | 5; 35% | 8.4; 29% | kept in 10 of 10 |
+| *Boats*: refused | 3% | | **5.8%** | **seed 809 broke reach 35,320 times, and never-lost 56** |
+
+The valley's three runs took 17.1, 17.8 and 14.2 s, and their SOS 13.6, 14.0 and 12.1, so that must has little margin. A save took 2.4 to 4.1 s at p99.
+[Hops and the wait for air](backbone.md#at-full-size-with-one-admission) still stand in the way of its aims. Plain `tidewater`, and new seeds of its heavy and mixed forms, were not run.
+
 ## What could not be deleted
 
 The backbone and credit added about 1,130 lines to `internal/mesh`, after the fair rate's 530 had gone. The plan was that they would add none.
