@@ -42,7 +42,7 @@ Few of its nodes could gather, since nearly each was on a long path in one of th
 | 3; 2 | ages | 91 | 35.3 | never | never | 623 | **broken** |
 | 4; 2 | rounds outlast a split | 78 | 14.6 | never | 64 | 190 | **broken** |
 
-Times are seconds at p99, to the last phone. Two runs are left out: one that was stopped at its start, and one in which a host took back half of the slow machine, which broke Reach. So are some repeats on 2 and 4 cores, with the same outcomes as their rows.
+Times are seconds at p99, to the last phone. Two runs are left out: one that was stopped at its start, and one in which a host took back half of the slow machine, which broke Reach. So are four repeats, which kept or broke the promises as their rows did.
 
 | by itself | gain |
 | --- | --- |
@@ -115,5 +115,6 @@ A leaf that pulls for want of CPU no longer gathers, and once it lacks a thousan
 
 **So 0.012 passed six times of six, and 0.006 three times.** The host's speed moved much between rounds, and in the third the older commit was no worse. Nothing was refused, and the others' p99 was 0.5 s or less.
 With its disks in memory, one pair at 0.006 gave 2.5 s without the two changes and 1.7 s with them. The runs that were to tell them apart were spoilt by other load.
+`de33cfd5` itself ran once at each share, on four cores of a machine at a load of 150 to 270, and **failed both.** SOS took 2.1 and 2.5 s, but the others took 1.1 and 1.2 s. At 0.012 status took 16 s, one was refused, and a promise broke.
 
 The chain of five saved 14,900 a second of the 20,000 offered in one run, and **7,100 in another, where 9,500 are asked.** In that round the machine waited over four times as long for its host. Neither run refused any, or was late.
