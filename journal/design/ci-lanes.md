@@ -39,3 +39,23 @@ Spread p99 went from 6.8 to 10.1 s in `tidewater-heavy`, and from 19 to 13.7 s i
 
 The race detector makes a simulation about ten times dearer, and a known bug searches up to 1,200 draws for its symptom. In one run on a busy machine, `sweep` and `node` had taken 62 and 40 CPU-minutes there, and neither had ended.
 Under `-short` such a test now runs its first draw, with its checks of safety. The search is left to the run without the detector, which must still find the symptom. One test of spam, whose single draw took over nine minutes, does not run under `-short` at all.
+
+## Where the CPU goes
+
+Each check now gives its CPU time. This is one run at `de33cfd5`, beside other work, so its times on the clock say little.
+
+| check | CPU-seconds |
+| --- | --- |
+| `race`, of which the store's tests take over 1,700 | 8,000 |
+| `races_simulated`, of which `mesh/node` takes over 2,900 | 6,800 |
+| `simulations` | 4,700 |
+| `full` | 3,800 |
+| `tests`; `narrow` | 1,900; 1,400 |
+| the other eight together | 3,800 |
+| **all but the valleys** | **30,400, or 16 minutes of 32 cores** |
+
+So that part is bound by CPU, and no order of lanes can gain much. The valleys get almost nothing until it has ended. Half of it is the race detector.
+To leave the mesh's own tests out of that would save the most, since a node has no goroutines. It was not done, because they can still show state that nodes share by mistake.
+
+**The simulator's heap** had grown to about 550 KB a phone, and only 230 were on huge pages. All of it is now advised so. On 6,000 phones, from none to all, that took 168 CPU-seconds for 197, in one pair of runs side by side.
+The rest of its profile is flat, at about 30 µs a hand-over. The largest part, at 7%, is the first touch of a link's queue in `sendqueue.pick`.

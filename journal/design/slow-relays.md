@@ -118,3 +118,5 @@ With its disks in memory, one pair at 0.006 gave 2.5 s without the two changes a
 `de33cfd5` itself ran once at each share, on four cores of a machine at a load of 150 to 270, and **failed both.** SOS took 2.1 and 2.5 s, but the others took 1.1 and 1.2 s. At 0.012 status took 16 s, one was refused, and a promise broke.
 
 The chain of five saved 14,900 a second of the 20,000 offered in one run, and **7,100 in another, where 9,500 are asked.** In that round the machine waited over four times as long for its host. Neither run refused any, or was late.
+
+The trials' switches and their trace are in the history as `86db5423`.

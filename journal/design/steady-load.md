@@ -102,3 +102,5 @@ The valley's three runs took 17.1, 17.8 and 14.2 s, and their SOS 13.6, 14.0 and
 The backbone and credit added about 1,130 lines to `internal/mesh`, after the fair rate's 530 had gone. The plan was that they would add none.
 What they bypass on shared air is what free air and Bluetooth still run on: side lanes, credits for backlog, batches, trains and the guess at a stopped parent. A search for functions with no caller found none.
 The rules for shared air that have no clear gain by themselves come to under 150 lines, and the one that was taken out had to go back.
+
+The trials' switches are in the history as `36832d77`, and the build that leaves jammed spare links open as `c6a49ce8`.
