@@ -156,7 +156,7 @@ func (s *syncer) endSync(err error) {
 		s.emptied = g.records[:0]
 	}
 	s.commitAppenders(g)
-	for len(s.tail) > 0 && s.tail[0].Number < g.next && s.tailBytes > keptTailBytes {
+	for len(s.tail) > 0 && s.tail[0].Number < g.next && s.tailBytes > s.keptTail() {
 		s.forgetTail(s.tail[0].After())
 	}
 	s.adopter.releaseStrays()
@@ -280,4 +280,12 @@ func (s *syncer) startAgain() {
 	s.pruneLine(files, format.MostStarts)
 	s.line.Store(new(s.head.Line))
 	s.undone = false
+}
+
+// keptTail is larger where the CPU is short. Neighbours are then seconds behind, and a read from the disk costs as much as a check.
+func (s *syncer) keptTail() int64 {
+	if s.shortOfCPU {
+		return 8 * keptTailBytes
+	}
+	return keptTailBytes
 }

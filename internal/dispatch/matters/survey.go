@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unicode/utf8"
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
@@ -53,7 +54,10 @@ type survey struct {
 }
 
 func (s survey) glance(e floodlight.Entry) (g glance, id floodlight.ID, ok bool) {
-	body := call.Parse(e.Body)
+	body := call.Body{Binary: true}
+	if utf8.Valid(e.Body) { // or Parse would only make a text of it
+		body = call.Parse(e.Body)
+	}
 	id, ok = call.About(e.Message, body)
 	g = glance{call: id.Tag(), at: e.At, sent: uint32(e.Sent.Unix()), danger: -1, official: s.reader.Trust.Of(e.Origin, body) != ""}
 	g.sender, g.device = uint32(maphash.Bytes(s.seed, e.Origin)), uint32(maphash.String(s.seed, body.Device))

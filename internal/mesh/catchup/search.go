@@ -12,6 +12,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/wire"
 	"floodlight.example/floodlight/internal/support/fifo"
 	"floodlight.example/floodlight/internal/support/mark"
+	"floodlight.example/floodlight/internal/support/xp"
 )
 
 const (
@@ -74,6 +75,9 @@ func (c *CatchUp) Linked(s link.Slot) {
 	c.oweDeep(s, c.store.Outlook().Forgotten != retention.Forgotten{})
 	c.beginHeeding(s)
 	c.beginCheck(s)
+			if xp.Debug {
+				println("search linked", int(c.Now.Seconds()))
+			}
 	c.tellStanding(s)
 	c.startSearch(s)
 	c.pipes.Linked(s)
@@ -115,6 +119,9 @@ func (c *CatchUp) Review() {
 			c.links.Drop(s)
 		case !l.session.Idle():
 		case c.searchDue(s):
+			if xp.Debug {
+				println("search due", int(c.Now.Seconds()))
+			}
 			c.startSearch(s)
 		case c.flow.Rests(s) && c.Now < l.searchedAt+restingRecheck:
 		case stalest == link.None || l.searchedAt < c.slots[stalest].searchedAt:
@@ -124,6 +131,9 @@ func (c *CatchUp) Review() {
 	if stalest != link.None && c.Now >= max(c.recheckedAt, c.slots[stalest].searchedAt)+c.recheckSpacing() &&
 		c.admission.Risk() < time.Second && (!c.Throttled() || c.Puller.Missing() < ManyMessages) {
 		c.recheckedAt = c.Now
+			if xp.Debug {
+				println("search routine", int(c.Now.Seconds()))
+			}
 		c.startSearch(stalest)
 	}
 	c.recallDeep()

@@ -46,6 +46,11 @@ func (f *Flow) reviewOverrun() {
 	if overrun &^= f.Tree.Bridges(); f.broadcast.Thrifty() { // no other link has more room, and pulls take some
 		overrun = 0
 	}
+	if f.inRounds { // the CPU is what runs short, and pulls take more of it
+		overrun = 0
+	} else if f.Tree.Wide() {
+		overrun &^= f.throttledPeers()
+	}
 	f.Tree.Owe(overrun ^ f.overrun)
 	f.overrun = overrun
 	f.reviewSOSOnly()
@@ -55,7 +60,7 @@ func (f *Flow) reviewOverrun() {
 func (f *Flow) reviewPulling() {
 	own := f.overrun != 0 && (f.broadcast.Copies()*f.freshShare >= relievedAt || f.oldRate > f.statusRate)
 	if own || f.thrifty || f.overrunPeers&f.broadcast.Eager() != 0 ||
-		max(f.timeToPull(), f.timeToPullAll(gossip.AnnouncedOld, f.oldRate)) > pullsLeft {
+		max(f.timeToPull(), f.timeToPullAll(gossip.AnnouncedOld, f.oldRate)) > pullsLeft && !f.inRounds {
 		f.pullingUntil = f.Now + pullingFor
 	}
 	if pulling := f.Now < f.pullingUntil; pulling != f.pulling {

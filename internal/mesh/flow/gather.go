@@ -1,10 +1,12 @@
 package flow
 
 import (
+	"math"
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/tree"
 	"floodlight.example/floodlight/internal/support/mark"
+	"floodlight.example/floodlight/internal/support/xp"
 )
 
 // A wake-up costs more than a message, and under traffic a node has a hundred a second. So one that few others wait for
@@ -25,6 +27,8 @@ const (
 
 type gathering struct {
 	mayGather   bool
+	inRounds bool
+	roundsUntil time.Duration
 	timedUntil  time.Duration // see timedFor
 	collectedAt time.Duration
 	collectAt   time.Duration // as Gather last asked
@@ -58,6 +62,44 @@ func (f *Flow) Collecting(now time.Duration) {
 	f.collectedAt = now
 }
 
+func (f *Flow) reviewRound() {
+	var round time.Duration
+	if f.ShortOfCPU() {
+		f.roundsUntil = f.Now + 30*time.Second
+	}
+	if f.inRounds = f.mayGather && f.Tree.Wide() && f.Now < f.roundsUntil && f.lastingRate < 0.2*f.typicalRate && xp.Round > 0; f.inRounds && !f.pulling && f.rate >= gatherRate {
+		if round = f.placeRound(); round <= leafGather {
+			round = 0
+		}
+	}
+	f.Changed = f.Changed || round != f.Queue.Round()
+	var trip time.Duration
+	if f.Tree.Wide() {
+ trip = 2*xp.Round
+}
+	f.Queue.SetRound(round, trip)
+}
+
+func (f *Flow) placeRound() time.Duration {
+	round := time.Duration(float64(xp.Round) / math.Pow(float64(1+f.Tree.Height(tree.Main)), xp.Power))
+	for k := tree.Main + 1; k < tree.Lanes; k++ {
+		round = min(round, sideGather/time.Duration(1+f.Tree.Height(k)))
+	}
+	return round
+}
+
+func (f *Flow) roundFor() time.Duration {
+	wait := min(f.placeRound(), max(f.Queue.Round(), leafGather), time.Duration(mostInRound/f.rate*float64(time.Second)))
+	if wait < leastGather {
+		return 0
+	} else if f.Queue.AwaitsRadio() {
+		return leastGather
+	}
+	return wait
+}
+
+const mostInRound = 240
+
 // gatherFor is how long the radio's events may wait, or zero.
 func (f *Flow) gatherFor() time.Duration {
 	if f.rate < gatherRate || !f.Queue.MayBatch() || f.Medium.Crowded() || mark.Off("gathering") {
@@ -65,6 +107,9 @@ func (f *Flow) gatherFor() time.Duration {
 	}
 	if (f.Now < f.timedUntil || f.Queue.Timing()) && mark.On("prompt-while-timed") {
 		return 0
+	}
+	if f.inRounds {
+		return f.roundFor()
 	}
 	fresh := leafGather
 	if !f.ShortOfCPU() {

@@ -55,7 +55,11 @@ func (f *Flow) reviewHurry(queued sendqueue.Delays) {
 		f.hurried, f.hurriedAt = hurried, f.Now
 	}
 	f.hasty = f.hurried | f.hurriedPeers
-	if fresh := max(queued.Fresh, f.fetching); fresh > freshQueue &&
+	fresh := max(queued.Fresh, f.fetching)
+	if f.Throttled() && f.inRounds {
+		fresh = max(fresh, f.admission.FreshDelay())
+	}
+	if fresh > freshQueue &&
 		min(left, queued.BacklogDue-f.Now) > wire.FreshFor-fresh+dueTogether {
 		if mark.On("fresh-over-hurry") {
 			f.hasty = 0 // the fresh messages that wait here are due sooner still

@@ -6,6 +6,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/tree"
 	"floodlight.example/floodlight/internal/mesh/wire"
 	"floodlight.example/floodlight/internal/support/mark"
+	"floodlight.example/floodlight/internal/support/xp"
 )
 
 // strainedAt is the share of fresh traffic at which a third child costs more. On a slow radio it always does,
@@ -19,6 +20,7 @@ const heavyAt = 0.05
 func (f *Flow) Load(load *tree.Load) {
 	load.Strained = f.peakShare > strainedAt && mark.On("strained") || f.Medium.Slow() && mark.On("slow-strained")
 	load.Heavy = f.Tree.Wide() && f.peakShare*f.Queue.Rate() > heavyAt*f.typicalRate
+	load.OneLane = f.inRounds && xp.OneLane
 	load.Narrow = mark.Or("narrowest", f.narrow(), 0)
 	load.Price = time.Duration(f.priceWeight() * float64(f.Medium.Spacing()))
 	load.Toll += mark.Or("slow-toll", f.slowToll(), 0)

@@ -6,6 +6,7 @@ import (
 
 	"floodlight.example/floodlight/internal/mesh/part"
 	"floodlight.example/floodlight/internal/support/mark"
+	"floodlight.example/floodlight/internal/support/xp"
 )
 
 const (
@@ -75,6 +76,9 @@ func (f *Flow) affordable() float64 {
 		return math.Inf(1)
 	}
 	spare := mark.Or("credit-by-wait", max(float64(fullWait)/float64(max(f.wait, shortestAt)), 1), 1.0)
+	if late := f.admission.FreshDelay().Seconds(); f.inRounds && f.Throttled() && late > 1 && xp.Lowcredit {
+		return starvedCredit / min(late, 8)
+	}
 	return starvedCredit * min(spare*spare, mostSpare) * math.Exp2(float64(max(f.Now-f.starvedUntil, 0))/float64(recovery))
 }
 
@@ -82,6 +86,9 @@ func (f *Flow) affordable() float64 {
 func (f *Flow) frameWait() time.Duration {
 	if !f.starved() {
 		return 0
+	}
+	if f.Throttled() || f.inRounds {
+		return time.Second
 	}
 	return 2 * f.wait
 }
@@ -94,7 +101,7 @@ func (p *processor) shortage() float64 {
 // SyncSpacing is how far apart syncs are to be.
 func (f *Flow) SyncSpacing() time.Duration {
 	if f.outrun || f.Tree.Wide() && f.starved() {
-		return starvedSpacing
+		return xp.Sync
 	}
 	spacing := UsualSyncSpacing
 	if f.broadcast.Batched() {
@@ -105,3 +112,7 @@ func (f *Flow) SyncSpacing() time.Duration {
 	}
 	return min(time.Duration(float64(spacing)*f.shortage()), longestSyncSpacing)
 }
+
+func (f *Flow) XWait() time.Duration { return f.wait }
+
+func (f *Flow) XThrifty() bool { return f.thrifty }

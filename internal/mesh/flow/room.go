@@ -34,10 +34,30 @@ type capacity struct {
 // pressed reports whether the node's CPU may be what holds messages up, and the mesh is to wait for it. As with a radio,
 // it waits for one under the least rate only where that is the only way. To refuse status does not help one that is busy with backlog.
 func (f *Flow) pressed() bool {
-	if f.lastingRate >= f.leastWaitedFor() {
+	if f.Tree.Wide() {
+		return f.Throttled() && (f.dependants() >= fewPhones || f.onlyWay())
+	} else if f.lastingRate >= f.leastWaitedFor() {
 		return f.outrun || f.starved()
 	}
 	return f.outrun && (f.onlyWay() || mark.Off("room-of-only-way")) && (!f.busyWithBacklog() || mark.Off("room-not-for-backlog"))
+}
+
+const fewPhones, manyPhones = 8, 100
+
+func (f *Flow) dependants() uint32 {
+	var all, most uint32
+	for s := range f.Tree.Branches().All() {
+		all, most = all+uint32(f.Tree.Beyond(s)), max(most, uint32(f.Tree.Beyond(s)))
+	}
+	return all - most
+}
+
+func (f *Flow) borneDelay() time.Duration {
+	if !f.Tree.Wide() {
+		return f.Tree.Phones().UsualWorst()
+	}
+	const forMany, forFew = 8 * time.Second, 16 * time.Second
+	return forFew - (forFew-forMany)*time.Duration(min(f.dependants(), manyPhones))/manyPhones
 }
 
 // onlyWay reports whether some phones have no way round the node. In a large mesh, children that stay with a straggler may only have no better neighbour.
@@ -56,7 +76,7 @@ func (f *Flow) ProcessorRoom() float64 { return rateUsed * f.mostRate }
 
 // reportRoom tells admission of a processor that messages must wait for.
 func (f *Flow) reportRoom(elapsed time.Duration) {
-	queued := f.admission.FreshDelay() - f.Tree.Phones().UsualWorst()
+	queued := f.admission.FreshDelay() - f.borneDelay()
 	f.peakRate = max(f.peakRate*math.Exp(-elapsed.Seconds()/rateMemory.Seconds()), f.rate)
 	part.Smooth(&f.lastingRate, f.steadyShare*f.Queue.Rate(), elapsed.Seconds(), lastingMemory.Seconds())
 	grow := func(by time.Duration) { f.mostRate *= math.Exp(elapsed.Seconds() / by.Seconds()) }

@@ -10,6 +10,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/part"
 	"floodlight.example/floodlight/internal/mesh/wire"
 	"floodlight.example/floodlight/internal/support/mark"
+	"floodlight.example/floodlight/internal/support/xp"
 )
 
 // A node is throttled when it keeps standing still under traffic: its system rations its CPU, or its core is too slow.
@@ -153,7 +154,7 @@ func (f *Flow) AskForGathering() {
 	for s := range f.Up().All() {
 		var apart time.Duration
 		switch {
-		case !f.Throttled():
+		case !f.Throttled() && f.Queue.Round() == 0:
 		case f.thrifty && !f.broadcast.Eager().Has(s):
 			apart = lazyApart
 		case f.thrifty && f.Leaf():
@@ -194,7 +195,7 @@ func (f *Flow) Defers(s link.Slot, key message.Key) bool {
 }
 
 // TakesSOSAhead reports whether fresh SOS are to be taken before the other records that have come. A thrifty leaf has few of those.
-func (f *Flow) TakesSOSAhead() bool { return f.Throttled() && !f.thrifty && mark.On("sos-ahead") }
+func (f *Flow) TakesSOSAhead() bool { return f.Throttled() && !f.thrifty && (f.Queue.Round() == 0 || f.outrun && xp.Ahead) && mark.On("sos-ahead") }
 
 // Behind is the links that have brought whole records which the node has yet to act on.
 func (f *Flow) Behind() link.Set { return f.behind }

@@ -12,6 +12,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/support/mark"
+	"floodlight.example/floodlight/internal/support/xp"
 )
 
 // MaxBatch is the most messages in one hand-over, and so the most that a crash can skip.
@@ -312,6 +313,7 @@ func (k *Keeper) hand(err error) {
 		k.host.Handed(Batch{}, err)
 	} else {
 		k.expected = true
+		xp.Handed += len(k.batch.Messages)
 		k.host.Handed(k.batch, nil)
 	}
 	clear(k.batch.Messages)

@@ -9,7 +9,10 @@ import (
 
 // MinTogether is the fewest signatures that are quicker to check together. More than maxTogether would
 // save little, and one forgery wastes the whole equation.
-const MinTogether, maxTogether = 3, 32
+const MinTogether, maxTogether = 3, 256
+
+// manyTogether is the fewest for which the library has a quicker method, which has no use for unpacked keys.
+const manyTogether = 95
 
 // Batch is the Checker of a real node. Told what is about to be parsed, it checks those signatures
 // together, at about half of the cost. The equation is cofactored either way, so it accepts just what Verify does.
@@ -76,7 +79,7 @@ func (b *Batch) Verify(m *Message) bool {
 
 // verifyTogether marks the first few wanted messages as good, if there are several and all of them are.
 func (b *Batch) verifyTogether(from []expectation) {
-	some := make([]*expectation, 0, maxTogether)
+	some := make([]*expectation, 0, min(len(from), maxTogether))
 	for i := 0; i < len(from) && len(some) < maxTogether; i++ {
 		if e := &from[i]; e.wanted && !e.good && e.group == nil {
 			some = append(some, e)
@@ -87,6 +90,10 @@ func (b *Batch) verifyTogether(from []expectation) {
 	}
 	b.verifier.Reset()
 	for _, e := range some {
+		if len(some) >= manyTogether {
+			b.verifier.ForceNoPublicKeyExpansion().Add(voi.PublicKey(e.m.Origin()), e.sum.signed(e.m.Raw), e.m.signature())
+			continue
+		}
 		key := b.origins.find(e.m.Origin())
 		if b.spoiled = key == nil; b.spoiled {
 			return

@@ -1,9 +1,13 @@
 package message
 
-import voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+import (
+	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"floodlight.example/floodlight/internal/support/xp"
+)
 
+// x.
 // mostOrigins bounds the unpacked keys, which take 1.6 KB each.
-const mostOrigins = 512
+var mostOrigins = int(xp.F("XORIGINS", 512))
 
 // origins keeps the keys of recent senders unpacked, which saves a fifth of a check. Every check needs its key
 // unpacked anyway, so a stranger costs no more for being kept.

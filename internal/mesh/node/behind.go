@@ -3,6 +3,7 @@ package node
 import (
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/support/mark"
+	"floodlight.example/floodlight/internal/support/xp"
 )
 
 // A throttled relay has most of a second's work in each link, and an SOS would wait for that at every hop. So it reads on,
@@ -14,6 +15,13 @@ const (
 	// mostBehind bounds the bytes of a link that wait for a slice.
 	mostBehind = 256 << 10
 )
+
+func (n *Node) slice() int {
+	if n.base.Tree.Load().OneLane {
+		return xp.Slice
+	}
+	return sliceBytes
+}
 
 // putBehind adds a frame to what waits. more says that another has come already.
 func (n *Node) putBehind(s link.Slot, frame []byte, more bool) {
@@ -28,7 +36,7 @@ func (n *Node) putBehind(s link.Slot, frame []byte, more bool) {
 	case waiting >= mostBehind:
 		n.readSlice(s, waiting)
 	case more:
-	case waiting <= sliceBytes && n.flow.Behind() == link.Only(s): // there is little to pass
+	case waiting <= n.slice() && n.flow.Behind() == link.Only(s): // there is little to pass
 		n.readSlice(s, waiting)
 	default:
 		seen, err := n.broadcast.TakeSOS(s, *l.unread, l.seen)
@@ -50,7 +58,7 @@ func (n *Node) readsOn() bool {
 func (n *Node) readBehind() {
 	for s := range n.flow.Behind().All() {
 		if n.flow.Behind().Has(s) { // one link's records may end another
-			n.readSlice(s, sliceBytes)
+			n.readSlice(s, n.slice())
 		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 // A link's frames are read together where they come together, so that their signatures are checked together.
 
 // mostUnread bounds the bytes of a link that wait for its next frame.
-const mostUnread = radio.QueueBytes
+const mostUnread = 4 * radio.QueueBytes
 
 // Links have nothing unread nearly all the time, so they borrow their buffers.
 var unreadBuffers = sync.Pool{New: func() any { return new([]byte) }}

@@ -24,6 +24,8 @@ const (
 	newestKeys = 16
 	// fanOut is the number of parts that a range is split into.
 	fanOut = 16
+	// nearKeys of a range are quicker to read in a row than the cuts among them are to find by rank.
+	nearKeys = 1024
 	// listsARound is the lists of keys that a nearly empty node gets in one round trip: enough to keep a fast link full.
 	listsARound = 6
 	// maxPending bounds the ranges still to ask about. Highest-first order keeps an honest search far below it.
@@ -97,10 +99,18 @@ func plan(ask wire.Part, count int) (listed int, rest cuts) {
 
 // split cuts a range into parts, from the top down.
 func split(set Set, r wire.Range, floor, top message.Summary, c cuts) (parts []wire.Part) {
+	var near []message.Key // the highest keys that are not yet in a part
+	if c.size <= nearKeys/fanOut {
+		near = set.KeysBelow(r.Hi, min(top.Count-floor.Count, nearKeys), nil)
+	}
 	for hi := r.Hi; ; c.size *= c.growth {
 		lo, below := r.Lo, floor
-		if cut := top.Count - c.size; cut > floor.Count && len(parts) < c.most-1 {
-			lo = set.KeyAt(cut)
+		switch cut := top.Count - c.size; {
+		case cut <= floor.Count || len(parts) >= c.most-1:
+		case c.size < len(near):
+			lo, below, near = between(near[c.size], near[c.size-1]), top.Minus(keyset.Summarise(near[:c.size])), near[c.size:]
+		default:
+			lo, near = set.KeyAt(cut), nil
 			if under := set.KeysBelow(lo, 1, make([]message.Key, 0, 1)); len(under) > 0 {
 				lo = between(under[0], lo)
 			}

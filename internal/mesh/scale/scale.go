@@ -14,9 +14,9 @@ type Phones uint32
 type Hops uint32
 
 const (
-	few, small, prompt, wide Phones = 100, 250, 512, 1500
+	few, small, prompt, wide Phones = 100, 250, 512, 900
 
-	long Hops = 60
+	long Hops = 35
 )
 
 // LeastSpan is the path in hops, about a third of a second, that no mesh need be quicker than.

@@ -12,6 +12,7 @@ import (
 type holding struct {
 	batched   link.Set
 	gathering bool
+	round, roundsTrip     time.Duration
 
 	held link.Set // links with such records, which are in Queue.unsent only if they have others too
 }
@@ -24,6 +25,12 @@ func (q *Queue) SetGathering(on bool) { q.gathering = on }
 
 // Gathering is what was last set.
 func (q *Queue) Gathering() bool { return q.gathering }
+
+// SetRound gives the time that the node may leave between two reads, if its neighbours have to allow for that, or else zero.
+func (q *Queue) SetRound(round, trip time.Duration) { q.round, q.roundsTrip = round, trip }
+
+// Round is what was last set.
+func (q *Queue) Round() time.Duration { return q.round }
 
 // AwaitsRadio reports whether some messages may be waiting only for the radio to say that it has room.
 func (q *Queue) AwaitsRadio() bool {

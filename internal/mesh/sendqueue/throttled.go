@@ -26,8 +26,8 @@ func (q *Queue) SetThrottledPeers(links link.Set) { q.throttledPeers = links }
 
 // leeway is the part of a link's round trip that is no queue, since one of its ends is throttled.
 func (q *Queue) leeway(slot link.Slot) time.Duration {
-	if (q.throttled || q.throttledPeers.Has(slot)) && mark.On("throttled-window") {
-		return throttledTrip
+	if (q.throttled || q.round > 0 || q.throttledPeers.Has(slot)) && mark.On("throttled-window") {
+		return throttledTrip + q.roundsTrip
 	}
 	return 0
 }
