@@ -16,12 +16,14 @@ const (
 	slowRadio = 10000.0
 	// Shared air is guessed to carry airGuess, which is three quarters of what three channels do in a town.
 	// There the floor is that of a radio of crowdRadio, and a slower one runs short before the air does.
-	airGuess, crowdRadio = 28000.0, 36000.0
+	crowdRadio = 36000.0
 	// Word of shared air, and a delay that the node has felt itself, count for feltMemory.
 	feltMemory = 60 * time.Second
 	// SOS that have risen within surgeMemory take their room from status at once.
 	surgeMemory = 1500 * time.Millisecond
 )
+
+var airGuess = mark.K("guess", 28000)
 
 // radios is what the node knows of the room of the phones' radios, and of the air between them.
 type radios struct {

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"fmt"
 	"math"
 	"time"
 
@@ -51,6 +52,7 @@ type rooms struct {
 // Report takes the room of a narrow place at this node. It holds until the end of the next tick.
 func (a *Admission) Report(r credit.Room) {
 	room := r.Open(a.meanBytes) - a.sos
+	a.trace(fmt.Sprintf("P %+v crowding=%.2f found=%.2f", r, a.Medium.Crowding(), a.Medium.Found()))
 	if r.Cause == credit.Line {
 		if a.lines.Put(r.Link, true); len(a.inward) <= int(r.Link) {
 			a.inward = append(a.inward, make([]float32, int(r.Link)+1-len(a.inward))...)
@@ -100,6 +102,9 @@ func (a *Admission) reviewRoom(elapsed time.Duration) {
 	room, measured := a.gaugedRoom(elapsed), a.measuredRoom()
 	a.word.Calm = a.gauge.Untried()
 	promised := a.word.Calm * min(2*a.word.Heard, a.reading.Most) // it is still growing, so what waits will find room
+	if credit.KPass > 0 {
+		promised = max(a.word.Calm, a.word.Passing()) * min(2*a.word.Heard, a.reading.Most)
+	}
 	a.cause, a.word.Burst, a.word.Open = credit.Air, guessedBurst, !a.sharesAir()
 	narrow := measured < room
 	if a.word.Open { // a wide path is measured at about its load, until that has filled it

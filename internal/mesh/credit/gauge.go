@@ -10,7 +10,6 @@ const (
 	// Up to calmDelay the mesh has room. The guess halves with each halvedBy beyond that, and at shutAt nothing grows.
 	calmDelay, halvedBy, shutAt = 1.0, 3.0, 6.0
 	// Shared air carries less once it has a queue, so the room stops growing when the dearest air costs steadyPrice.
-	steadyPrice = 2.0
 	// On the radios status clears only in the room that SOS leave, so its delay counts up to mostSqueeze times.
 	mostSqueeze = 3.0
 	// The room grows from at least sosPart of what the air carries in SOS, radioSOSPart of what radios do, or leastPart of the guess.
@@ -26,6 +25,8 @@ const (
 	// That gives way to the first over guessMemory.
 	fullPart, lowestGuess, guessMemory = 0.7, 0.4, 120.0
 )
+
+var steadyPrice, kQuiet = mark.K("steady", 2), mark.K("quiet", 1)
 
 // Reading is what a node knows of the radios and the air, which cannot tell their room before that is tried.
 type Reading struct {
@@ -63,9 +64,13 @@ func (g *Gauge) Untried() float64 { return min(max(2-2.5*g.dear/steadyPrice-g.wa
 // Room takes a reading, and returns the room for status.
 func (g *Gauge) Room(elapsed float64, r Reading) float64 {
 	kept := math.Exp(-elapsed / waryMemory)
-	g.lag, g.wary, g.dear = r.Lag, max(kept*g.wary, min(r.Delay, shutAt)-calmDelay), max(kept*g.dear, min(r.Price, 2*steadyPrice))
+	earned := r.Price
+	if kQuiet > 0 {
+		earned *= min((g.shown+r.SOS)/(leastPart*r.Guess+1), 1)
+	}
+	g.lag, g.wary, g.dear = r.Lag, max(kept*g.wary, min(r.Delay, shutAt)-calmDelay), max(kept*g.dear, min(earned, 2*steadyPrice))
 	g.shown *= math.Exp(-elapsed / g.memory())
-	if g.short *= math.Exp(-elapsed / guessMemory); r.Price > steadyPrice && mark.On("guess-learns") {
+	if g.short *= math.Exp(-elapsed / guessMemory); earned > steadyPrice && mark.On("guess-learns") {
 		g.short = max(g.short, 1-max(fullPart*(g.shown+r.SOS)/r.Guess, lowestGuess))
 	}
 
@@ -76,7 +81,7 @@ func (g *Gauge) Room(elapsed float64, r Reading) float64 {
 	price, more := mark.Or("air-price", r.Price, 0)/steadyPrice, untriedRoom*g.untried
 	growth := max(1-squeeze*r.Delay/shutAt, 0) * (1 + 2/(2+g.wary) + more) / (1 + price*min(price, 1))
 	grown := max(growth*g.shown-r.Surge, growth*2/(2+more)*max(mark.Or("air-sos-part", base, 0), leastPart*r.Guess))
-	guess := r.Guess * (1 - g.short) * min(2*(1-g.dear/steadyPrice), 1) * math.Exp2(-max(r.Delay-calmDelay, 0)/halvedBy)
+	guess := r.Guess * (1 - g.short) * min(2*(1-max(g.dear, r.Price)/steadyPrice), 1) * math.Exp2(-max(r.Delay-calmDelay, 0)/halvedBy)
 	most := max(r.Most-r.SOS, (1+mark.Or("probe", probe, 0)*g.Untried())*(r.Most-2*r.SOS))
 	return max(min(grown, most), guess-r.SOS-r.Surge, r.Least-r.SOS, 1)
 }

@@ -20,6 +20,8 @@ const (
 	lotOwed, mostShut, lastingMemory = 2.0, 6.0, 30.0
 )
 
+var KPass = mark.K("pass", 30)
+
 // Word is what a node knows of the mesh.
 type Word struct {
 	Room   float64 // for fresh status, at the narrowest place
@@ -53,7 +55,11 @@ func (w *Word) Age(elapsed float64) (kept float64) {
 	w.Heard, w.Own = kept*w.Heard, kept*w.Own
 	w.Owed = max(min(w.Owed, 2*w.lendable())-elapsed*w.Room, 0)
 	w.shut = min(max(w.shut-mark.Or("lot-shuts", w.drift(stretchOwed+(lotOwed-stretchOwed)*w.Calm), 0)*elapsed, 0), mostShut)
-	w.lasting += (w.shut/mostShut - w.lasting) * mark.Or("lasting", min(elapsed/lastingMemory, 1), 0)
+	full, memory := w.shut/mostShut, lastingMemory
+	if !w.Open && KPass > 0 {
+		full, memory = 1-w.Calm, KPass
+	}
+	w.lasting += (full - w.lasting) * mark.Or("lasting", min(elapsed/memory, 1), 0)
 	return kept
 }
 

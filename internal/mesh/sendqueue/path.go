@@ -23,6 +23,8 @@ const (
 	jammedFor = 500 * time.Millisecond
 	// In a crowd a path is doubted only for outlierTimes the quickest round trip, and under someCrowding.
 	outlierTimes, someCrowding = 16, 0.1
+	// See noise.
+	noisePrices = 4
 	// A narrow path is surveyed again when waitingForSurvey messages could gain by that, or its figure is stale.
 	waitingForSurvey = 4
 	// On a narrow path a search's answers go behind SOS, but for one round in each answerEvery, lest the neighbour give the link up.
@@ -115,6 +117,14 @@ func (q *Queue) unexplained(slot link.Slot, trip, by time.Duration) bool {
 	}
 }
 
+// noise is what shared air may add to one probe's time. A channel's wait swings by several times the price while it is full.
+func (q *Queue) noise(slot link.Slot) time.Duration {
+	if q.elsewhere.Has(slot) || mark.Off("air-is-no-line") {
+		return 0
+	}
+	return noisePrices * q.medium.Spacing()
+}
+
 // SetQuickestTrip gives the present round trip of the node's quickest link.
 func (q *Queue) SetQuickestTrip(trip time.Duration) { q.quickestTrip = trip }
 
@@ -149,11 +159,14 @@ func (q *Queue) watchPath(now time.Duration, slot link.Slot, p probe, ack wire.A
 	case !ack.Timed, q.leeway(slot) > 0 && !o.path.Narrow():
 		o.path.EndSurvey(now)
 	default:
-		padding := o.path.Timed(now, link.Timing{Trip: trip, Ahead: int(p.ahead), Delay: ack.Clock - uint16(p.at.Milliseconds())})
+		padding := o.path.Timed(now, link.Timing{Trip: trip, Noise: q.noise(slot), Ahead: int(p.ahead), Delay: ack.Clock - uint16(p.at.Milliseconds())})
 		switch {
 		case o.path.Surveying():
 			q.sendTimed(now, slot, padding)
 		case o.path.Narrow():
+			if traceOn {
+				println("N", now.Milliseconds(), int(o.path.Rate()), "crowding", q.medium.Crowding(), q.medium.Spacing().Milliseconds(), q.medium.InCrowd(), "trip", trip.Milliseconds(), q.quickestTrip.Milliseconds())
+			}
 			o.window.size = min(o.window.size, q.guessWindow(slot))
 			o.path.Trips.Explain()
 		case !o.holding:
@@ -193,3 +206,5 @@ func (q *Queue) Waiting(slot link.Slot) (fresh int, old bool) {
 	}
 	return b.fresh(), !b.queues[oldSOS].empty() || !b.queues[wantedBacklog].empty() || !b.queues[pushedBacklog].empty()
 }
+
+var traceOn = mark.K("trace", 0) > 0
