@@ -12,12 +12,17 @@ import (
 var lateAt = mark.K("late", 0)
 
 type tracing struct {
+	tC       bool
 	tAt      time.Duration
 	tS, tR   uint64
 	tDup, tN uint64
 }
 
 func (f *Flow) trace() {
+	if lateAt > 0 && !f.tC && f.Medium.Crowded() {
+		f.tC = true
+		fmt.Fprintf(os.Stderr, "C r%.0f found%.2f w%v R%v L%d use%.2f\n", f.Queue.Rate()/1e3, f.Medium.Found(), f.Medium.Wait().Round(time.Millisecond), f.presence.Returning(), f.Up().Len(), f.Medium.Use())
+	}
 	if lateAt == 0 || f.Now < f.tAt+3*time.Second {
 		return
 	}
