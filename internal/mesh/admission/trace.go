@@ -37,4 +37,4 @@ func (a *Admission) trace(what string) {
 	fmt.Fprintf(os.Stderr, "%s %d t=%.1f room=%.0f whole=%.0f heard=%.0f own=%.0f sos=%.0f owed=%.0f price=%.2f mesh=%.2f own=%.2f tell=%.2f delay=%.2f calm=%.2f lag=%.1f n=%d open=%v wait=%d g=%.2f\n", what, a.id, a.Now.Seconds(), w.Room, w.Whole, w.Heard, w.Own, a.sos, w.Owed, a.reading.Price, a.Tree.MeshPrice().Seconds(), a.Medium.Spacing().Seconds(), a.telling(), a.delay.Seconds(), w.Calm, w.Lag, w.Phones, w.Open, a.waitingBytes, a.gauge)
 }
 
-var kLend = mark.K("lend", 1)
+var kLend = mark.K("lend", 0)
