@@ -110,6 +110,7 @@ var mechanisms = []mechanism{
 	// Narrow paths.
 	{"untried-paths", "A new link's first load would fill a slow line for half a minute", "node TestNarrowLineThatComesUpToABacklogIsLoadedGently"},
 	{"surveys", "A path may be far slower than the radios at its ends", "node TestSOSCrossANarrowLineThatStatusFillsAndItsLinkStaysUp"},
+	{"air-is-no-line", "One link of a crowd would pass for a thin line, and hold the whole mesh to its rate", "sendqueue TestSurveyOnFullAirFindsALineAndNotAChannelsQueue"},
 	{"narrow-turns", "A frame costs a narrow path as much as a message does", "node TestSOSCrossANarrowLineThatStatusFillsAndItsLinkStaysUp"},
 	{"narrow-rests", "A few losses on a narrow path would pass for silence", "node TestLinkOnANarrowLineOutlastsAStall"},
 	{"path-cost", "A narrow line may be the way of fewest hops", "tree TestTreeGoesRoundANarrowPathAndTellsItsPeriod"},

@@ -41,8 +41,9 @@ type survey struct {
 // Timing is what a probe has met.
 type Timing struct {
 	Trip  time.Duration
-	Ahead int    // bytes that had not been acknowledged when it went
-	Delay uint16 // the neighbour's milliseconds when it came, less the node's when it went
+	Ahead int           // bytes that had not been acknowledged when it went
+	Delay uint16        // the neighbour's milliseconds when it came, less the node's when it went
+	Noise time.Duration // that shared air may have added, whatever was sent
 }
 
 // Surveying reports whether a survey is under way.
@@ -97,7 +98,7 @@ func (p *Path) Timed(now time.Duration, t Timing) (padding int) {
 		return p.train
 	}
 	switch {
-	case added >= sureDelay || added >= leastDelay && p.train == mostTrain:
+	case added >= t.Noise+sureDelay || added >= t.Noise+leastDelay && p.train == mostTrain:
 		p.surest = max(p.surest, float64(p.train)/added.Seconds())
 		p.quickest = max(p.quickest, float64(max(t.Ahead-p.base.Ahead, p.train))/added.Seconds())
 		if p.sure++; p.sure == sureTrains {

@@ -23,6 +23,8 @@ const (
 	jammedFor = 500 * time.Millisecond
 	// In a crowd a path is doubted only for outlierTimes the quickest round trip, and under someCrowding.
 	outlierTimes, someCrowding = 16, 0.1
+	// The air may fill during a survey. One frame's wait then differs from the next's by up to noisePrices times its price.
+	noisePrices = 4
 	// A narrow path is surveyed again when waitingForSurvey messages could gain by that, or its figure is stale.
 	waitingForSurvey = 4
 	// On a narrow path a search's answers go behind SOS, but for one round in each answerEvery, lest the neighbour give the link up.
@@ -152,7 +154,11 @@ func (q *Queue) watchPath(now time.Duration, slot link.Slot, p probe, ack wire.A
 	case !ack.Timed, q.leeway(slot) > 0 && !o.path.Narrow():
 		o.path.EndSurvey(now)
 	default:
-		padding := o.path.Timed(now, link.Timing{Trip: trip, Ahead: int(p.ahead), Delay: ack.Clock - uint16(p.at.Milliseconds())})
+		timing := link.Timing{Trip: trip, Ahead: int(p.ahead), Delay: ack.Clock - uint16(p.at.Milliseconds())}
+		if !q.elsewhere.Has(slot) && mark.On("air-is-no-line") {
+			timing.Noise = noisePrices * q.medium.Spacing()
+		}
+		padding := o.path.Timed(now, timing)
 		switch {
 		case o.path.Surveying():
 			q.sendTimed(now, slot, padding)
