@@ -251,6 +251,7 @@ var mechanisms = []mechanism{
 	{"air-price", "The air's room must stop growing before messages come late", "credit TestRoomGrowsOnlyWhileTheDearestAirIsCheap"},
 	{"air-sos-part", "After a pause, the air's room would grow from nothing", "credit TestStatusOnSharedAirOutlastsAHiccup"},
 	{"guess-learns", "Air that carries less than the guess would be swamped again and again", "credit TestGuessThatHasProvedTooHighIsNotSoonTriedAgain"},
+	{"idle-price", "A crowd that makes its links would leave the air a small room for minutes", "credit TestPriceWithNoTrafficBehindItIsNotRemembered"},
 	{"lot", "Purses are out of a slow radio's reach, and asking takes time", "node TestOneOfThousandsOnTheirOwnRadiosSavesWithoutAsking"},
 	{"lot-shuts", "Thousands of light senders can overload the radios", "credit TestOverloadFillsTheRadiosAndStaysInTime"},
 	{"lasting", "Waiting cannot cure a lasting overload of the radios", "node TestLastingOverloadIsAnsweredQuickly"},

@@ -63,9 +63,11 @@ func (g *Gauge) Untried() float64 { return min(max(2-2.5*g.dear/steadyPrice-g.wa
 // Room takes a reading, and returns the room for status.
 func (g *Gauge) Room(elapsed float64, r Reading) float64 {
 	kept := math.Exp(-elapsed / waryMemory)
-	g.lag, g.wary, g.dear = r.Lag, max(kept*g.wary, min(r.Delay, shutAt)-calmDelay), max(kept*g.dear, min(r.Price, 2*steadyPrice))
+	// A crowd that makes its links fills the air too. That says nothing of what it carries, and is not remembered.
+	earned := r.Price * mark.Or("idle-price", min((g.shown+r.SOS)/(leastPart*r.Guess+1), 1), 1)
+	g.lag, g.wary, g.dear = r.Lag, max(kept*g.wary, min(r.Delay, shutAt)-calmDelay), max(kept*g.dear, min(earned, 2*steadyPrice))
 	g.shown *= math.Exp(-elapsed / g.memory())
-	if g.short *= math.Exp(-elapsed / guessMemory); r.Price > steadyPrice && mark.On("guess-learns") {
+	if g.short *= math.Exp(-elapsed / guessMemory); earned > steadyPrice && mark.On("guess-learns") {
 		g.short = max(g.short, 1-max(fullPart*(g.shown+r.SOS)/r.Guess, lowestGuess))
 	}
 
@@ -76,7 +78,7 @@ func (g *Gauge) Room(elapsed float64, r Reading) float64 {
 	price, more := mark.Or("air-price", r.Price, 0)/steadyPrice, untriedRoom*g.untried
 	growth := max(1-squeeze*r.Delay/shutAt, 0) * (1 + 2/(2+g.wary) + more) / (1 + price*min(price, 1))
 	grown := max(growth*g.shown-r.Surge, growth*2/(2+more)*max(mark.Or("air-sos-part", base, 0), leastPart*r.Guess))
-	guess := r.Guess * (1 - g.short) * min(2*(1-g.dear/steadyPrice), 1) * math.Exp2(-max(r.Delay-calmDelay, 0)/halvedBy)
+	guess := r.Guess * (1 - g.short) * min(2*(1-max(g.dear, r.Price)/steadyPrice), 1) * math.Exp2(-max(r.Delay-calmDelay, 0)/halvedBy)
 	most := max(r.Most-r.SOS, (1+mark.Or("probe", probe, 0)*g.Untried())*(r.Most-2*r.SOS))
 	return max(min(grown, most), guess-r.SOS-r.Surge, r.Least-r.SOS, 1)
 }

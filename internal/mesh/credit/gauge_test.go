@@ -109,3 +109,13 @@ func TestStatusTriesALittleMoreThanCalmRadiosWereMeasuredAt(t *testing.T) {
 		t.Errorf("it has room for %.0f, for %.0f after a delay, and for %.0f beside many SOS", calm, wary, urgent)
 	}
 }
+
+func TestPriceWithNoTrafficBehindItIsNotRemembered(t *testing.T) {
+	var g Gauge
+	reading := Reading{Shared: true, Guess: guess, Most: 100 * guess, Price: 2 * steadyPrice}
+	during := g.Room(5, reading)
+	reading.Price = 0
+	if after := g.Room(1, reading); during > guess/10 || after < guess || g.Untried() < 1 {
+		t.Errorf("the room is %.2f of the guess meanwhile, and %.2f just after", during/guess, after/guess)
+	}
+}
