@@ -229,7 +229,6 @@ var mechanisms = []mechanism{
 	{"relay-yields", "One full channel holds up all of a relay's links, and has no price", "sendqueue TestBacklogYieldsWhileFreshMessagesWaitForAnotherLink"},
 	{"queue-toll", "A phone would stay seconds behind on a link that cannot keep up", "tree TestChildLeavesALinkThatCannotKeepUpAndIsSlowToComeBack"},
 	{"strain", "A leaf would stay seconds behind on a short link that cannot keep up", "tree TestLeafLeavesAShortLinkOnlyIfItCannotKeepUp"},
-	{"shed-jammed", "A link keeps its channel, and a new one draws another", "membership TestJammedLinkIsClosedOnlyIfItIsSpareAndTwoOthersAreLeft"},
 	{"open-scans", "A scan shows few of a crowd, and a filtered one none of the near phones", "membership TestOnScarceAirFewScansAreFilteredAndOneInEachHalfMinuteIs"},
 	{"jam-beyond-others", "Under overload every link would be left for another as full", "medium TestJamOutlastsItsQueueAndThenFades"},
 	{"sunk-fares", "A leaf would pass over a near leaf for a far relay", "tree TestLeafHangsOnANearLeafWhoseAirIsSpentAnyway"},

@@ -35,26 +35,6 @@ func TestCrowdDoesNotAllCallAPieceThatHasJustFormedInIt(t *testing.T) {
 	})
 }
 
-func TestJammedLinkIsClosedOnlyIfItIsSpareAndTwoOthersAreLeft(t *testing.T) {
-	for name, c := range map[string]struct {
-		links, jammed int
-		closed        bool
-	}{"a spare link": {3, 1, true}, "the parent": {3, 0, false}, "the only spare link": {2, 1, false}} {
-		t.Run(name, func(t *testing.T) {
-			eachRig(t, 4, func(r *rig) {
-				far := wire.Advert{Distance: 1000 * ownDistance, Size: 1}
-				ends := r.neighbours([]wire.Advert{asParent, far, far}[:c.links]...)
-				r.tree.SetLoad(r.now, tree.Load{Scarcity: 1})
-				r.tree.SetJam(ends[c.jammed].slot, 200*time.Millisecond, 100_000)
-				r.scans(1)
-				for i, e := range ends {
-					r.want(e.closed == (c.closed && i == c.jammed), "it has closed the wrong links")
-				}
-			})
-		})
-	}
-}
-
 func TestOnScarceAirFewScansAreFilteredAndOneInEachHalfMinuteIs(t *testing.T) {
 	eachRig(t, 4, func(r *rig) {
 		r.neighbours(asParent, asSpare, asSpare, asSpare)

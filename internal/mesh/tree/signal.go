@@ -46,13 +46,10 @@ func (t *Tree) sunk(s link.Slot) uint32 {
 func (t *Tree) SetJam(s link.Slot, wait time.Duration, traffic float64) {
 	n := &t.neighbours[s]
 	use := wait.Seconds() * traffic / radio.QueueBytes * max(1, (1+9*n.length)/2)
-	n.strain = mark.Or("strain", t.load.Scarcity, 0) * min(max(use-safeUse, 0), 1)
+	strain := mark.Or("strain", t.load.Scarcity, 0) * min(max(use-safeUse, 0), 1)
 	hops := float64(min(max(wait-usualWait, 0), worstJam)) / float64(hopTime)
-	n.jam = uint32(t.load.Scarcity*Hop*hops + strainLength*n.strain*n.strain*t.share())
+	n.jam = uint32(t.load.Scarcity*Hop*hops + strainLength*strain*strain*t.share())
 }
-
-// Jammed reports whether a link has lately come near what it can carry.
-func (t *Tree) Jammed(s link.Slot) bool { return t.neighbours[s].strain > jammedUse-safeUse }
 
 // SetQueue gives the time that fresh messages wait for a link, some time after the last call. Only the sender sees that
 // a link cannot keep up. So it charges a toll, for which the neighbour takes another parent, or dials one.

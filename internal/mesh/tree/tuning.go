@@ -48,8 +48,8 @@ const (
 	// Links' waits differ by up to usualWait by chance. Each hopTime more counts as a hop, up to worstJam; jams.md.
 	usualWait, hopTime, worstJam = 50 * time.Millisecond, 12 * time.Millisecond, 350 * time.Millisecond
 	// A link whose traffic is over safeUse of what it can carry counts as longer, by strainLength times the square
-	// of the excess. From jammedUse it is not worth keeping as a spare; backbone.md.
-	safeUse, jammedUse, strainLength = 0.4, 0.65, 1.5
+	// of the excess; backbone.md.
+	safeUse, strainLength = 0.4, 1.5
 	// A link's queue costs queueToll for each second beyond usualQueue, up to worstQueue. That fades over queueMemory; backbone.md.
 	queueToll, usualQueue, worstQueue, queueMemory = 40 * Hop, time.Second / 2, 3 * time.Second, 20 * time.Second
 	// A change of parent costs duplicates, so a link must be moveLength shorter to be worth one.
