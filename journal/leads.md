@@ -32,3 +32,4 @@ These were reported, and have not been looked at again. One that is confirmed be
 - A catch-up on loopback, on a machine at a load of 140, fell from 15,000 messages a second to 350 for 14 s with its CPU idle. A throttled node's bound on pulls, or a starved one's credit for backlog, is the suspect. Not traced.
 - [Among 40,000 real processes](design/slow-relays-at-full-size.md#why-the-last-were-last), a phone with one neighbour in range had nothing for 12 s. The repair of that link was not traced.
 - [A node in rounds](design/slow-relays.md#wrong-guesses) leaves the air to its neighbours to judge, so a large town whose phones are all short of CPU may not find its air full. Not run.
+- In [the outside check](design/county-check.md#the-promises-and-the-last-run), a row whose duplicate a desk had triaged as `low` stood among the untriaged calls with a life in danger, by its wait. Whether such a row should come first is not written down. Not traced.

@@ -43,7 +43,14 @@ The last run was of **`c979cb1a`**, on new seeds, and took ten minutes. Twelve p
 | `gateway`, county | 7701 | 24 | 437 | 43,099 | Kept |
 | `amateur`, county | 7702 | 29 | 464 | 34,954 | Kept |
 
-A check is one comparison, such as one message at one node. This run never met a refused status's time to retry in the mesh's plays, or a modem's return. Earlier runs did.
+A check is one comparison, such as one message at one node.
+
+That run reached no overload, and judged no modem's return. Two more plays on the same commit did, at a load of 280:
+
+| play | seed | result |
+| --- | --- | --- |
+| `overload`, with 2,946 refusals | 7714 | **One check was broken,** at four nodes: a row whose duplicate had been triaged stood among the untriaged of its danger. The duplicate was lowered, and the row's `life` was its main caller's, so the check may ask more than the manual does. It is not traced, and is [a lead](../leads.md). All else was kept |
+| `gateway`, with only lost modems | 7716 | Kept |
 
 | promise | how it was checked | checks |
 | --- | --- | --- |
