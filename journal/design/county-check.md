@@ -123,7 +123,7 @@ No breach was traced to the machine's load alone.
 
 ## Checks that were changed
 
-The same model changed these, and no other has checked that.
+The same model changed these. Another read them afterwards, and ran nothing.
 
 | check | change |
 | --- | --- |
@@ -138,6 +138,12 @@ The same model changed these, and no other has checked that.
 | SOS cross a line in 30 s | Earlier ones are excused if they need over half of the line's minute, and it is a quarter full. Any are, if it is half full of SOS. A check that the link stays up was added |
 | Every SOS crosses the gateways | The wait was 330 s, which no document promises, and a run was still draining then. It is now ten minutes |
 | A station's people and orders | They are judged after its next report is due |
+
+That reader found them sound, but for these, which were not mended:
+
+- **The excuse for a line's backlog is too loose.** It has no bound, and covers earlier status too. One earlier play excused 112 SOS, up to 117 s late, on a line that was half full. The last run used it only on a line that was seven eighths full.
+- The desk's order also lets a row lead if its main call was ever triaged, though that was undone.
+- The gateways' ten minutes run from the load's end, and not from each save.
 
 ## Not covered
 

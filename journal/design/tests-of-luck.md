@@ -126,3 +126,11 @@ Each old test failed a mesh that misses on half of its draws 88% of the time, an
 | `TestThinLineCarriesSOSAloneAndHoldsBackNoStatus`, by its rate | SOS are in time. All else, if nothing is refused | Some is refused: at most 4 of 14 | 3 of 63 |
 | `TestFastLineThatComesLateTakesOverFromANarrowOne` | All but refusals | Some is refused: at most 2 of 9 | 1 of 48 |
 | `TestSlowPhonesBecomeLeaves` | Nothing, as before | They have over two children: at most 2 of 9 | 1 of 36 |
+
+**Three shifts still break three tests.** At `fd5294e3`, shift 1 broke none, as far as it ran. None of the three had finished `mesh/node`, `hostile` or `sweep`.
+
+| shift | test | what missed |
+| --- | --- | --- |
+| 2 | `TestTreeGoesRoundALowBatteryUnlessItIsTheOnlyWay` | 2 of 6 draws, where 1 may |
+| 3 | `TestStatusIsRefusedInTimeForAThrottledPhoneThatIsTheOnlyWay` | 2 of 4, where 1 may |
+| 3 | `TestTwoGroupsThatOneSlowPhoneJoinsKeepEveryPromise` | On one draw, status had still not all come two minutes after the run's usual end. That is [the overrated radio](../bugs/open/slow-path-is-overrated.md) |

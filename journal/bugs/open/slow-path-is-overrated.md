@@ -2,7 +2,7 @@
 
 **Status.** Open: late
 
-**For users.** About one time in twenty, a line of 3 kbit/s is not taken for thin at first, and most status is then refused for a minute or two. About one time in fifty, a phone on Bluetooth that alone joins two groups lets status come late.
+**For users.** About one time in twenty, a line of 3 kbit/s is not taken for thin at first, and most status is then refused for a minute or two. About one time in fifty, a phone on Bluetooth that alone joins two groups lets status come late, and rarely by many minutes.
 
 **Tests.** `TestKnownBugThinLineIsMeasuredAsWiderAndHoldsBackStatus`, `TestKnownBugSlowPhoneThatJoinsTwoGroupsOverratesItsRadio`.
 
