@@ -120,3 +120,5 @@ With its disks in memory, one pair at 0.006 gave 2.5 s without the two changes a
 The chain of five saved 14,900 a second of the 20,000 offered in one run, and **7,100 in another, where 9,500 are asked.** In that round the machine waited over four times as long for its host. Neither run refused any, or was late.
 
 The trials' switches and their trace are in the history as `86db5423`.
+
+**On a quiet machine, at `e6280eaa`,** the drill of starved phones ran once with each share, side by side, and **missed both.** At 0.012 promises were kept, SOS took 1.7 s, and status 5.7 s where 5 is asked. At 0.006 SOS took 4.2 s, where 3 is asked. The chain of five then passed, with 10,150 a second.
